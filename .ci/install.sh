@@ -2,7 +2,7 @@
 # Installs the tools that the lanes need: Debian's packages system-wide, and the others under bin.
 
 readonly lint_version=2.15.0
-export PATH="$PWD/bin:$PATH:$PWD/bin/valkey/bin:$PWD/bin/s3/bin"
+export PATH="$PWD/bin:$PATH:$PWD/bin/valkey/bin:$PWD/bin/s3/bin:$PWD/bin/prometheus/bin"
 
 install_debian_packages() {
 	local packages=() as_root=()

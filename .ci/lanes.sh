@@ -15,6 +15,7 @@ run_setup_lane() {
 	{
 		run_step install_conda_package minio s3 minio-server
 		run_step install_conda_package valkey-server valkey 'valkey-server>=9'
+		run_step install_conda_package prometheus prometheus 'prometheus>=2.34'
 	} &
 	run_step install_linter &
 	run_step compile_tests &
@@ -32,10 +33,10 @@ run_static_lane() {
 	run_step golangci-lint run ./...
 }
 
-# run_tests_lane runs the README's test command.
+# run_tests_lane runs the README's test command. The simulations yield the CPU to the other packages, so they get a longer timeout.
 run_tests_lane() {
 	run_step configure_kernel_tests
-	run_step go test ./...
+	run_step go test ./... -timeout 1h
 }
 
 # run_simulations_lane runs all seeds, of which `go test ./...` runs a sample.

@@ -8,14 +8,17 @@ direct_pids=()
 trap 'run_local down; stop_processes; remove_directory' EXIT
 
 remove_directory() {
-	if mountpoint -q "$directory/volume"; then umount "$directory/volume"; fi
+	local mount_point
+	for mount_point in "$directory"/{volume,n*/data}; do
+		if mountpoint -q --nofollow "$mount_point"; then umount "$mount_point"; fi
+	done
 	rm -rf "$directory"
 }
 
 # run_local COMMAND ARGUMENT... runs `salvor local` on the cluster.
 run_local() { "$salvor" local "$1" --dir "$directory" "${@:2}" >/dev/null; }
 
-# start_processes PATTERN starts the members and nodes whose names match the glob, without the fault layer. Nodes get NODE_FLAG.
+# start_processes PATTERN starts the members and nodes whose names match the glob, without the fault layer.
 start_processes() {
 	local data name node_directories=("$directory"/n*/data)
 	local thread_count=${NODE_THREADS:-$(($(nproc) / ${#node_directories[@]}))}
@@ -25,7 +28,7 @@ start_processes() {
 			"$salvor" meta --cluster "$SALVOR_CLUSTER" --name "$name" --data-dir "$data" &>>"$directory/$name/log" &
 		else
 			GOMAXPROCS=$((thread_count > 2 ? thread_count : 2)) "$salvor" node --cluster "$SALVOR_CLUSTER" --name "$name" \
-				--data-dir "$data" ${NODE_FLAG:+"$NODE_FLAG"} &>>"$directory/$name/log" &
+				--data-dir "$data" &>>"$directory/$name/log" &
 		fi
 		direct_pids+=($!)
 	done

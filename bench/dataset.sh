@@ -6,9 +6,9 @@ dataset_directory=$directory/generated
 # run_dataset COMMAND FLAG...
 run_dataset() { "$directory/dataset" "$1" "$dataset_directory" "${@:2}"; }
 
-# create_cluster NODES PARTITIONS leaves a stopped cluster with TLS and default settings, which is ready for `run_dataset install`.
+# create_cluster NODES PARTITIONS FLAG... leaves a stopped cluster with TLS and default settings, which is ready for `run_dataset install`.
 create_cluster() {
-	run_local up --nodes "$1" --racks "$1" --partitions "$2" --tls
+	run_local up --nodes "$1" --racks "$1" --partitions "$2" --tls "${@:3}"
 	run_dataset seed
 	run_local down
 }
@@ -18,6 +18,19 @@ install_private_tables() {
 	run_dataset install "$@"
 	rm -r "$dataset_directory/tables"
 	sync -f "$directory"
+}
+
+# limit_disks PERCENT moves each node to a tmpfs of one size, which the mean live data fills that far. The oldest runs, which have the highest
+# sequence, count as live.
+limit_disks() {
+	local data size directories=("$directory"/n*/data)
+	size=$(find "$directory"/n*/data/tables -type f -printf '%f\n' | awk -F- '{sizes[$3] += $5; if ($3 > last) last = $3} END {printf "%.0f", sizes[last]}')
+	for data in "${directories[@]}"; do
+		mv "$data" "$data.unlimited"
+		mount --mkdir -t tmpfs -o "size=$((size * 100 / $1 / ${#directories[@]}))" tmpfs "$data"
+		cp -a "$data.unlimited/." "$data"
+		rm -r "$data.unlimited"
+	done
 }
 
 evict_tables() {

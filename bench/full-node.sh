@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: [SALVOR=BINARY] bench/full-node.sh MEGABYTES [PARTITIONS [SECONDS]]
+# Usage: [SALVOR=BINARY] [READ_RATE=6750] bench/full-node.sh MEGABYTES [PARTITIONS [SECONDS]]
 # Three nodes with TLS and default settings each hold PARTITIONS (360) partitions of MEGABYTES, with values of 256 B. Each load
 # lasts SECONDS (10). It needs root and mkfs.xfs.
 #
@@ -12,7 +12,7 @@
 # so scans are meaningless. Merges write real bytes, so only their beginning fits; bench/merge-cycles.sh runs whole cycles.
 # The logs are almost empty at the kill; bench/startup.sh has full ones.
 source "$(dirname "$0")/dataset.sh"
-readonly megabytes=$1 partition_count=${2:-360} duration=${3:-10}s read_rate=2000 write_rate=6750 volume=$directory/volume
+readonly megabytes=$1 partition_count=${2:-360} duration=${3:-10}s read_rate=${READ_RATE:-6750} write_rate=6750 volume=$directory/volume
 dataset_directory=$volume/generated
 
 # move_nodes_to_volume mounts the image, and moves each data directory there, except for its log.
@@ -63,15 +63,15 @@ measure_restart "after a kill"
 sleep 3
 echo "idle memory: $(get_max_megabytes 'n[0-9]+' VmRSS) MB"
 
-run_dataset load -rate "$read_rate" -duration "$duration" -seed 1 >/dev/null
-crash_nodes
-start_processes 'n*'
-wait_until_healthy "$partition_count"
+measure_load "GET, after the start" -rate 2000 -duration "$duration"
+measure_load "GET, while the filters are cached" -rate "$read_rate" -duration 40s
+evict_tables
+measure_load "GET, uncached" -rate "$read_rate" -duration "$duration" -seed 1
 measure_load "GET, page cache only" -rate "$read_rate" -duration "$duration" -seed 1
 evict_tables
-measure_load "GET, uncached" -rate "$read_rate" -duration "$duration"
-run_dataset load -rate "$read_rate" -duration 2s -keys 300 >/dev/null
-measure_load "GET, no table read" -rate "$read_rate" -duration 3s -keys 300
+measure_load "GET, absent" -operation absent -rate "$read_rate" -duration "$duration"
+run_dataset load -rate "$read_rate" -duration 2s -keys 1000 >/dev/null
+measure_load "GET, no table read" -rate "$read_rate" -duration 3s -keys 1000
 
 measure_load "SET" -operation set -rate "$write_rate" -duration "$duration"
 evict_tables

@@ -74,21 +74,28 @@ def run_drill(program: str, settings: str, flags: list[str],
     return json.loads(read_text(directory + '/report.json')), samples, cpu_seconds
 
 
-def main() -> None:
-    with tempfile.TemporaryDirectory() as directory:
-        report, samples, cpu_seconds = run_drill(sys.argv[1], sys.argv[2], sys.argv[3:], directory)
-    if not report['passed']:
-        sys.exit(f"seed {report['seed']}: {report['failures']}")
+def print_recovery(report: dict[str, Any]) -> None:
+    """Prints the stages and the times of a drill, or exits with its failures."""
+    if not report.get('passed'):
+        sys.exit(f"seed {report.get('seed')}: {report.get('failures', 'the drill did not start')}")
     recovery = report['recovery']
     print('stage: count; p50, p99, median end, last end in ms')
     for stage in recovery['stages']:
         times = (stage.get(name + '_seconds', 0) for name in ('p50', 'p99', 'median_end', 'last_end'))
         print(f"{stage['name'][:13]}: {stage.get('count', '')};", *(round(1000 * seconds) for seconds in times))
-    for index, (name, scale) in enumerate([('cores', 1 / SAMPLE_INTERVAL), ('writes/100', 0.01), ('MiB', 1), ('flushes/10', 0.1)]):
-        print(name + ':', *(round((after[index] - before[index]) * scale) for before, after in zip(samples, samples[1:])))
-    print('CPU-s:', ', '.join(f'{kind} {seconds:.2f}' for kind, seconds in cpu_seconds.items()))
+    print('write p50, ms:', ', '.join(f"{phase['name']} {phase['writes']['p50_ms']:.0f}" for phase in report['load']['phases']))
     print(f"p50 {recovery['partition_p50_seconds']:.2f} p99 {recovery['partition_p99_seconds']:.2f}",
           f"writable {recovery['time_to_writable_seconds']:.3f} three copies {recovery['time_to_three_copies_seconds']:.2f}")
 
 
-main()
+def main() -> None:
+    with tempfile.TemporaryDirectory() as directory:
+        report, samples, cpu_seconds = run_drill(sys.argv[1], sys.argv[2], sys.argv[3:], directory)
+    for index, (name, scale) in enumerate([('cores', 1 / SAMPLE_INTERVAL), ('writes/100', 0.01), ('MiB', 1), ('flushes/10', 0.1)]):
+        print(name + ':', *(round((after[index] - before[index]) * scale) for before, after in zip(samples, samples[1:])))
+    print('CPU-s:', ', '.join(f'{kind} {seconds:.2f}' for kind, seconds in cpu_seconds.items()))
+    print_recovery(report)
+
+
+if __name__ == '__main__':
+    main()

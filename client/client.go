@@ -8,8 +8,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
@@ -40,6 +42,12 @@ var (
 	ErrUnknown = router.ErrUnknown
 	// ErrInvalid means that the request is malformed or exceeds a size limit.
 	ErrInvalid = router.ErrInvalid
+	// ErrForbidden means that the credential is read-only, or is limited to other key prefixes.
+	ErrForbidden = router.ErrForbidden
+	// ErrWrongType means that the key holds another type than the operation needs.
+	ErrWrongType = router.ErrWrongType
+	// ErrCrossPartition means that the keys of a transaction are in several partitions.
+	ErrCrossPartition = router.ErrCrossPartition
 )
 
 // ErrClosed accompanies ErrTryAgain or ErrUnknown when Close ended or preceded the request.
@@ -47,8 +55,9 @@ var ErrClosed = router.ErrClosed
 
 // Client is safe for concurrent use. One Client per process is enough.
 type Client struct {
-	router         *router.Router
-	partitionCount int
+	router    *router.Router
+	clusterID string
+	logger    *slog.Logger
 }
 
 // Open reads clusterFile, and waits for routes from the metadata service, for at most the request timeout.
@@ -67,7 +76,7 @@ func Open(ctx context.Context, clusterFile string, options ...Option) (*Client, 
 		return nil, err
 	}
 	endpoint := &transport.Endpoint{ClusterID: cluster.ID, Credential: credential, Logger: settings.logger}
-	client := &Client{router: router.New(cluster, endpoint, settings.limits), partitionCount: cluster.Partitions}
+	client := &Client{router: router.New(cluster, endpoint, settings.limits), clusterID: cluster.ID, logger: cmp.Or(settings.logger, slog.Default())}
 	if err := client.router.WaitForRoutes(ctx); err != nil {
 		client.router.Close()
 		return nil, fmt.Errorf("%w (cluster file %s)", err, clusterFile)
@@ -83,11 +92,20 @@ func (c *Client) Close() error {
 }
 
 // PartitionCount returns the number of partitions of the cluster.
-func (c *Client) PartitionCount() int { return c.partitionCount }
+func (c *Client) PartitionCount() int {
+	keyMap, _ := c.router.GetKeyMap()
+	return keyMap.PartitionCount
+}
+
+// KeyHash returns the name of the function by which the cluster maps keys to partitions: "slot" or "crc32".
+func (c *Client) KeyHash() string {
+	keyMap, _ := c.router.GetKeyMap()
+	return keyMap.Hash.String()
+}
 
 // PartitionForKey returns the partition that holds key.
 func (c *Client) PartitionForKey(key []byte) int {
-	return int(model.PartitionForKey(key, c.partitionCount))
+	return int(c.router.FindPartition(key))
 }
 
 // Get returns the value of key, and whether key exists.

@@ -3,7 +3,6 @@ package client_test
 import (
 	"bytes"
 	"fmt"
-	"hash/crc32"
 	"path/filepath"
 	"strconv"
 	"sync"
@@ -43,7 +42,7 @@ func TestOperationsRoundTrip(t *testing.T) {
 		key, value := pair[0], pair[1]
 		receipt, err := store.Put(ctx, key, value)
 		require.NoError(t, err)
-		partition := int(crc32.ChecksumIEEE(key) % 16)
+		partition := model.ComputeSlot(key) * 16 / model.SlotCount
 		require.Equal(t, client.Receipt{Partition: partition, Ballot: routertest.Ballot, Decree: uint64(2*index + 1)}, receipt)
 
 		actual, found, err := store.Get(ctx, key)

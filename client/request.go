@@ -104,7 +104,7 @@ func convertRequest(request Request) (router.Request, error) {
 	case request.Timeout < 0:
 		return router.Request{}, fmt.Errorf("%w: timeout %v is negative", ErrInvalid, request.Timeout)
 	}
-	if err := router.CheckSizes(request.Key, request.Value); err != nil {
+	if err := router.CheckSizes(wire.Operation(request.Operation), request.Key, request.Value); err != nil {
 		return router.Request{}, err
 	}
 	options, err := convertOptions(&request)
@@ -126,16 +126,18 @@ func (c *Client) newResult(operation Operation, key []byte, response *wire.Respo
 		return Result{Err: err}
 	}
 	result := Result{Found: response.Found, ConditionFailed: response.Verdict != wire.VerdictHolds}
-	if operation == OperationGet && response.Found || len(response.Value) > 0 {
+	if operation == OperationGet && response.Found || operation != OperationExists && len(response.Value) > 0 {
 		result.Value = bytes.Clone(response.Value)
 	}
 	switch {
 	case operation == OperationTTL && response.Found:
 		result.TTL = convertTTL(response.TimeToLive)
 	case wire.Operation(operation).IsWrite() && !result.ConditionFailed:
-		result.Receipt = Receipt{
-			Partition: c.PartitionForKey(key), Ballot: uint64(response.Ballot), Decree: uint64(response.Decree),
-		}
+		result.Receipt = c.newReceipt(key, response)
 	}
 	return result
+}
+
+func (c *Client) newReceipt(key []byte, response *wire.Response) Receipt {
+	return Receipt{Partition: c.PartitionForKey(key), Ballot: uint64(response.Ballot), Decree: uint64(response.Decree)}
 }

@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"iter"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -15,9 +17,23 @@ func (c *Client) Scan(ctx context.Context) iter.Seq2[[]byte, error] { return c.S
 // ScanAvailable is Scan, except that it calls onSkip for each partition that fails with ErrUnavailable or ErrDamaged,
 // and continues with the next. It may have yielded some keys of that partition. A nil onSkip skips nothing.
 func (c *Client) ScanAvailable(ctx context.Context, onSkip func(partition int)) iter.Seq2[[]byte, error] {
+	return c.scanKeys(ctx, model.TypeNone, onSkip)
+}
+
+// ScanType is ScanAvailable for the keys of one type: "string", "hash", "list", "set" or "zset".
+func (c *Client) ScanType(ctx context.Context, typeName string, onSkip func(partition int)) iter.Seq2[[]byte, error] {
+	if valueType := model.ParseValueType(typeName); valueType != model.TypeNone {
+		return c.scanKeys(ctx, valueType, onSkip)
+	}
 	return func(yield func([]byte, error) bool) {
-		for cursor := (router.Cursor{}); int(cursor.Partition) < c.partitionCount; {
-			page, err := c.router.Scan(ctx, cursor, wire.MaxScanLimit, onSkip != nil)
+		yield(nil, fmt.Errorf("%w: unknown type %q", ErrInvalid, typeName))
+	}
+}
+
+func (c *Client) scanKeys(ctx context.Context, valueType model.ValueType, onSkip func(partition int)) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for cursor := (router.Cursor{}); int(cursor.Partition) < c.PartitionCount(); {
+			page, err := c.router.Scan(ctx, cursor, router.ScanOptions{Count: wire.MaxScanLimit, MaySkip: onSkip != nil, Type: valueType})
 			if err != nil {
 				yield(nil, err)
 				return

@@ -1,4 +1,4 @@
-# Example Prometheus alert rules for one cluster, scraped under the job name "salvor". See docs/monitoring.md.
+# Example Prometheus alert rules for one cluster, scraped under the job name "salvor". See docs/reference/monitoring.md.
 groups:
   - name: salvor
     rules:

@@ -35,7 +35,7 @@ Each includes the node's start and about 1 s in which the budget rises.
 
 A fixed budget of 100 MB/s gave 100 MB/s.
 
-On an idle 32-core machine, 324f89e restored 10,351 MB five times ([method and rates](../docs/performance.md#archive)). 877d2b1 has no archive to compare with.
+On an idle 32-core machine, 324f89e restored 10,351 MB five times ([method and rates](earlier-figures.md#archive)). 877d2b1 has no archive to compare with.
 
 | Link | Time, s | Node CPU time, s | Target of 70% of the path |
 | --- | --- | --- | --- |

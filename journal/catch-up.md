@@ -56,3 +56,31 @@ it now waits for each part of a table to reach the device.
 At the full size (4fddcd4, 10.5 GB, one run), the catch-up moved 2,520 MB for 2,534 missed and took 6.5 s, and the rebuild ran at 0.49 GB/s.
 On the same machine `bench/transfer.sh 1.5` gave 0.96 GB/s against 1.93 for 877d2b1, with 40% more CPU time for each byte (one run each, of under 2 s).
 So overlapping the write-backs has not restored the unthrottled rate. The cause was not traced.
+
+## Where a copy still moved the whole partition
+
+`bench/catch-up.sh` kills a copy of 200 MB while a full merge is due or running. One run each, with TLS and evicted tables, on a busy machine:
+
+| Returns as | Missed | Moved | From its start until it is a member |
+| --- | --- | --- | --- |
+| Second copy | 20, 110 MB | 20, 111 MB | 0.16, 0.23 s |
+| Third copy | 20, 90 MB | 20, 91 MB | 0.13, 1.50 s. Above 64 MiB it waits for the rebuild's rate to rise |
+
+**Wrong guess:** that any missed merge costs a copy the partition. Only the end of the protection does. In the simulation, with four seeds and a partition of 8 MiB whose
+newer runs had 18 to 25% of the oldest when the copy left:
+
+| During the absence | Bytes moved over bytes written | After the change |
+| --- | --- | --- |
+| 12% is overwritten; 55% | 1.0 to 1.5; 1.0 to 1.9 | |
+| Eight restarts of the primary, six flushes apart | 7.5 | 1.1 |
+| 60% of the keys are deleted, and 3% written | 15, which is less than the deleted values | See below |
+| Space is low, and 12% is overwritten | | 8.3 |
+
+Each new primary protects all the runs that it finds, and at 32 runs the protection ended. With up to 13 runs between merges, two failovers can reach that. An absent copy now
+keeps the oldest 16 runs instead, which include its own unless it left with more.
+
+Deletes ended the protection once half of the partition was garbage, on any disk. They now do so only when another node gets a copy, which would have to fetch that garbage. With two thirds of the keys
+deleted and 3% written, the copy moves 1.1 times the written bytes instead of 11.5. The cost is that the deletes free no space until the copy returns or is replaced, or a disk is 80% full.
+
+**Missed: low space.** That merge frees space that clients need. Ending the protection later would move the bound only from 80% to 83% of the disk (calculated). Only stored entries, the first option above, would let the copy
+join before it has the result.

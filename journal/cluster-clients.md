@@ -3,6 +3,8 @@
 With one node's address, redis-py blocked for 11 s and ioredis for 73 s when that node died. Their cluster clients follow a map of
 slots, so the work was to find out what makes each of them ask for the map again.
 
+[Slots lead to primaries](slots-lead-to-primaries.md) has since changed the map and the signals.
+
 ## Who is advertised
 
 The nodes that a route names. Every node already follows the routes, so this needs no message, works before `upgrade finalize`, and also

@@ -31,7 +31,7 @@ most of them in tables:
 | RESP | Batches | 98, 165, 121 | 69, 58, 53 | 91, 57, 63 | 99, 84, 112 |
 
 So the target is missed for keys in tables. For keys in the memory table, `IFEQ` meets it and `GET` is at its edge
-([figures](../docs/performance.md#conditional-writes)).
+([figures](earlier-figures.md#conditional-writes)).
 
 In a profile of `IFEQ`, the table lookup takes 21% of a node's CPU time, and growing the stack of its new goroutine another 11%. Batches of up to
 128 lookups were meant to remove the second. A batch ends after 1 ms, so that reads of a slow disk stay parallel, but a descheduled thread

@@ -8,7 +8,8 @@
 | Give the repaired table another name | Chosen. `vfs.NewRelocating` hides the name from the table store |
 
 A corrupt directory gives the same error for every name. It must not count as the loss of all tables, so a file is relocated only
-if the lookup of its other name works.
+if the lookup of its other name works. The first version had only one other name, so a second corrupt inode of the same table was a local error again.
+The suffix now repeats, and the longest name is the file.
 
 **Result.** On three processes with `local deny --corrupt-inode`, the table was repaired within 5 s with every partition healthy, and a
 scrub after a restart found no damage. The error was injected; no real file system was corrupted.

@@ -56,7 +56,7 @@ No report disagreed with the receipts. `TestLossComparisonRefusesEachWrongReport
 ## The key lookup
 
 The tool fetches the reports once, and matches the keys itself. With 48,000 partitions and 8,500 reports, a million keys take 1.2 to 2.3 s on an idle
-machine ([figures](../docs/performance.md#keys-at-risk)). One run at a load of 40 took 1.40 s as text, 3.10 s as JSON and 2.30 s as CSV.
+machine ([figures](earlier-figures.md#keys-at-risk)). One run at a load of 40 took 1.40 s as text, 3.10 s as JSON and 2.30 s as CSV.
 
 A backslash in the file is literal by default, unlike in `--key`: read as an escape, it would silently give the
 answer for another key.

@@ -14,6 +14,9 @@ A second request that arrived while the first awaited its commit stored a second
 service halted again. It now waits for the first (`TestSecondRebuildRequestAwaitsTheCommitOfTheFirst`).
 
 They also found a refusal with "different bootstraps". A replaced disk had stored records, and crashed before it stored the cluster's definition, so it passed
-for one of format version 1. It now belongs to the bootstrap of a disk whose records name its run (`TestDiskWithoutADefinitionHasTheOriginOfItsGrant`).
+for one of format version 1. It now belongs to the bootstrap of a disk whose records name its run.
+That missed a disk which had lost synced writes, among them its definition, and whose runs no record names (rollback schedule 253, with the
+[faithful disk model](row-149-overloaded-host.md)). `meta rebuild` was refused until that node was named as gone. Such a disk now belongs to the bootstrap
+that knows its service epoch, which is random, and which format version 1 lacks (`TestDiskWithoutADefinitionHasTheOriginOfItsEpoch`).
 
 **Tests.** That test, `TestRebuildAsksANodeWhoseDuplicateHasEnded` and `TestMetaRebuildTellsWhetherTheServiceWasHalted`. **Cost.** One more request.

@@ -6,7 +6,7 @@ raised the whole cluster's write p99 to seconds, and `status` said healthy. Two 
 
 ## Choice
 
-Nodes observe and the leader judges. [The rules](../docs/architecture.md#failure-detection) are in `meta/detector`.
+Nodes observe and the leader judges. [The rules](../docs/design/architecture.md#failure-detection) are in `meta/detector`.
 These alternatives were rejected on paper, and not built:
 
 | Alternative | Reason |
@@ -79,3 +79,20 @@ When only the link between two nodes fails, one of them loses its roles. If that
 writes, the client still cannot reach the other's partitions. The alarm names both nodes.
 
 Until `upgrade finalize` there are no probes. A cut primary is then replaced only after a write has stalled on it for 3 s.
+
+## A slow rack or zone
+
+Over an eighth of the nodes counted as an overload, so a zone with a failing switch or storage kept its roles, and with them a part in every write. Its nodes also set the noise that a verdict must exceed.
+
+A domain now counts as slow if three quarters of its nodes are, and it is a minority. Its nodes are judged one by one as before, but are no reference. Three details:
+
+- The median round trip cannot find the zone, since half of every other node's peers lie in it. A node's shortest round trip does.
+- A node counts only if it has been fast under this leader. A distant zone would otherwise lose its copies for good.
+- Impaired nodes count towards a mass outage, so the zone's copies are not rebuilt after the first `replace_after`.
+
+`bench/slow-zone.yaml` with TLS on tmpfs and five cores, one run each. Write p99 in ms:
+
+| One zone of three has | Healthy | First 10 s | Afterwards | Afterwards, without the rule |
+| --- | --- | --- | --- | --- |
+| Disks with 200 ms | 27 | 803 | 25 | 408 |
+| Links of 150 kB/s | 28 | 4,686 | 22 | 4,981, and three quarters fail |

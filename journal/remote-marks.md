@@ -55,7 +55,7 @@ witnesses, the second one's fence stops that write set. With one, nothing of it 
 | Answer a read without an uncommitted entry that the lone reader already shows | A primary without a lease answers a read only once the earlier writes of that key are committed, and with the last of them |
 
 Confirming reads with the holders would have replaced the last two guards. But then one dead holder would stop the reads of all
-of a node's partitions while the metadata service has no leader.
+of a node's partitions while the metadata service has no leader. [Pings](holder-pings.md) now shorten the second guard's wait.
 
 ## The model
 
@@ -116,8 +116,7 @@ every 15 to 20 s under 99,000 operations/s. Each cell is cores of a node, and th
 
 The first row suggested 20%, and the default was 3 through 797ceeb. But slow machines had set its p99. The other sets give 28 to 83%
 for three holders, and the idle machine about 50%. A sequential client also falls from about 700 to 300 writes/s, and a dead holder
-stops writes while the metadata has no quorum. So the default is 0. Three holders cost no more than two. The simulation and
-`drill chaos` run with three.
+stops writes while the metadata has no quorum. So the default was 0 through 56ceeca. It is [on again](mark-holder-choice.md) since nodes no longer work in cycles.
 
 Not built:
 
@@ -175,8 +174,12 @@ That price is paid inside the fault model: 5 of 16,800 random, restore and dupli
 | A lying disk, and a bad sector in the other's last frame | Random 3159 | No: the third member's last frame was damaged too |
 | A lone image of the current run, or a lone copy of a running node's directory | Restore 893, Duplicate 1634 | Yes in 893: an intact member returned with no entry beyond the seal. The leader does not learn where a returning log ended before it was clipped |
 
-The simulation now permits such a stop only if each witness's log ended below a mark that its run had sent, and then checks the history after the approval. The second kind is known bug 640.
-A fix needs the returning member to report its end under the sealed ballot, and its run to join `DiskProof.Witnesses`.
+The simulation now permits such a stop only if each witness's log ended below a mark that its run had sent, and then checks the history after the approval. The second kind was known issue 640.
+
+**Late witnesses.** The proof now lists the absent members of the sealed write set. A ballot alone would not do, because a drop keeps it. Such a member compares its log with the seal just before it
+clips it, and reports once if it has no later entry. That is the rule `two_witnesses` applied late, so it has no model of its own. The record stores it with its next change, which the
+member's return causes anyway; a change of its own would have added an epoch to most partitions of a mass recovery. To end a stop that is already stored, "not refuted" is too little, since a new
+leader has no verdicts: the late witness must reach the marks of all its live holders. If the report is lost with its leader or its node, the needless stop remains.
 
 ## Bounded lists
 

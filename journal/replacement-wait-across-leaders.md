@@ -15,5 +15,9 @@ before the change, and after 15.7 s with it (one run each).
 **Limits.** The wait still restarts if those five nodes stop with the leader, as in a power cut. The time without a leader does not count.
 
 **An outdated reporter.** One that was paused while the absent node restarted gave a new leader the former duration. With `replace_after=25s`, the next failure
-was replaced after 6.3 s and 5.8 s on eight nodes. The leader now ignores a duration whose reporter has missed that node's registration: 25.6 s (one run).
-A return without a restart has no registration, so that case remains (row 680). The simulation shows it, and one run on processes did not.
+was replaced after 6.3 s and 5.8 s on eight nodes. A first fix ignored a duration whose reporter has missed that node's registration: 25.6 s (one run).
+A return without a restart has no registration, so the simulation still showed an early copy (row 680).
+
+Each list now carries its leader's term and clock, also when it is empty, and a new leader adopts the newest list that any node reports. That replaced the
+check of registrations. An outdated list counts only until a newer one arrives, or if every other reporter has stopped. Expiring a list at the node was
+rejected: a node cannot tell a time in which it was cut off from a time without a leader. The cost is about 15 bytes in the heartbeats of five nodes.

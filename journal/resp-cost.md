@@ -1,6 +1,6 @@
 # The CPU time of RESP
 
-RESP was reported to cost twice the CPU time of the Go client. `bench/protocols.sh` measures the time of all nodes for each operation, under the
+RESP was reported to cost twice the CPU time of the Go client. `bench/protocols.sh`, which `bench/requests.sh` has replaced, measured the time of all nodes for each operation, under the
 default open-loop mix of `salvor load`. Medians and ranges of three runs of 2 s on an idle 32-core machine, in microseconds:
 
 | Variant | 6 nodes, 20,000/s | 24 nodes, 40,000/s | Median write on 24 nodes |
@@ -30,7 +30,7 @@ A command also makes up to four allocations fewer, which was not measured alone.
 
 ## Against 877d2b1
 
-`PIPELINED=300000 bench/protocols.sh 24 40000 4`, three alternating runs on an idle 32-core machine. [Performance](../docs/performance.md#client-protocols)
+`PIPELINED=300000 bench/protocols.sh 24 40000 4`, three alternating runs on an idle 32-core machine. `docs/performance.md` at f80e835
 has the ranges of the last two columns.
 
 | | 877d2b1 | 84f3d59 | 84f3d59, `--prefer-latency` |

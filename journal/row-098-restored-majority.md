@@ -6,7 +6,7 @@ entries be replaced, and a stale copy served.
 **Cause.** A member did not store what it had committed, and Raft trusts any leader of a higher term. With equal terms it would even have
 kept a different entry.
 
-**Fix.** Members save and compare their last applied entry, with its checksum. A difference [stops the group](../docs/formats/raft.md#forks)
+**Fix.** Members save and compare their last applied entry, with its checksum. A difference [stops the group](../docs/design/formats/raft.md#forks)
 for good. Marking only the two members stale was rejected: four restored members of five would go on.
 
 **Test.** `TestIntactMemberStopsARestoredMajority`, `TestAppendNeverReplacesACommittedEntry`.

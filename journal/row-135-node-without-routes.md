@@ -6,7 +6,7 @@
 
 **Cause.** The RESP server subscribed to routes at its first command.
 
-**Fix.** It subscribes once the node has a lease, and no mass recovery is running.
+**Fix.** It subscribes once the node has a lease, and no mass recovery is running. It now also [waits for the third copies](outage-with-marks.md).
 
 **Test.** `TestNodeServesItsFirstCommandWithoutTheMetadataService`.
 

@@ -45,5 +45,19 @@ its last group commit, of which 30 s count. That alone still gave 6 new ballots 
 follows the last group commit too, and each of four seeds has 4 (`TestEquallySlowDisksCauseNoRepeatedReopening`): two for the test's restart, and one further reopening.
 A disk that hangs directly after a slow commit is found up to 90 s later. This was not run on real processes.
 
+**An error of the simulation.** With 8 s for each operation it still had 16 to 54 new ballots (four seeds). It delayed a group commit before the write, so that commit also covered the records
+that arrived meanwhile, and the follow-up that they had requested was empty, but took 8 s too. A record that arrived late in it measured a short commit, which lowered the stall timeout for the next one.
+The product is unchanged.
+
+| Model of a slow disk | New ballots at 8 s | Other effect |
+| --- | --- | --- |
+| Write first, then wait, unless the sync is empty (chosen) | 2 to 4 | With 100 ms, one seed of `TestCutNodeIsBlamedWhileAnotherIsImpaired` had no blame within 7 s. In three of seven windows the node's worst round trips exceeded an eighth of its disk delay, which counts as a shortage of CPU |
+| No empty follow-up | 2 to 4 | With 100 ms, one seed of four had its blame after 13 s instead of 5 s. The cause was not examined |
+| No empty follow-up from a latency of 1 s (df0fd4c5) | 2 to 4 | None. Shorter commits never raise the stall timeout |
+
+The first model is the most faithful, and the threshold of the third only served one test, so the simulation now uses the first. With the later code every seed of the
+incidents passes, that test included, and one rollback schedule found [a refused rebuild](meta-rebuild-across-an-election.md). Round trips that
+are worst in a window can still delay the blame of a slow disk. A detector that compares typical ones was not tried, since it may blame nodes that are short of CPU.
+
 **Cost.** After a slow sync of its own, a primary waits up to 9 s for a backup, and less with each second. A node that is slow for under three seconds in eight gets its
 roles back. Up to three idle nodes sync a few times a second for each impaired one.

@@ -6,7 +6,7 @@
 runs of 500,000 writes on tmpfs, none failed, and the slowest took 0.73 s.
 
 **Likely cause.** The tunnels between those machines delay the first packet between two of them by up to seconds, as a later run found
-([performance](../docs/performance.md#separate-machines)). Thirty clients and 400 nodes make 12,000 such pairs, besides those between the nodes. That fits
+([performance](earlier-figures.md#outages-on-separate-machines)). Thirty clients and 400 nodes make 12,000 such pairs, besides those between the nodes. That fits
 timeouts that end by themselves, but it was not tested, and loopback has no such delay.
 
 There is no fix and no test. A check needs those machines.

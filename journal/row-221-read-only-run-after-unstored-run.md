@@ -1,18 +1,20 @@
-# A read-only run after an unstored run gets a new generation
+# A read-only run after an unstored run got a new generation
 
-**Found by** a review of [unstored runs](row-128-full-xfs-shared-blocks.md), and shown in the simulation. **Open after a power cut.**
+**Found by** a review of [unstored runs](row-128-full-xfs-shared-blocks.md), and shown in the simulation.
 
-**Symptom.** A node runs on a disk that takes no write, and at its next start most of a log file is unreadable. The disk gets a new generation, so
-it is no witness when the sectors return.
+**Symptom.** A node runs on a disk that takes no write, and at its next start most of a log file is unreadable. The disk got a new generation, so
+it was no witness when the sectors returned.
 
 **Cause.** A disk continues an unstored run only if it shows that its log is as long as before. A read-only run does not know its log's end.
 
-**Fix.** Its registration carries the lower bound that the identity and the mark give. The run's own identity stores that bound, so a later start with a shorter log
-gets a new generation. The disk continues the unstored run if the bound reaches the recorded end, or is the marker of a clean stop. A first version compared the marker
-too, and failed: a clean stop logs one record after it. The bound `read_only` of `spec/identity.pml` checks both halves of this rule.
-With a fourth run, which reads the log again, it passes too (12,891,659 states in 1 GB, so the tests omit it).
+**First fix, replaced.** The registration carried the lower bound that the identity and the mark give, or the marker of a clean stop. After a power cut the disk has no
+such bound, after a crash the mark can be too low, and the next run repeated an unfinished registration without the bound.
 
-**Open.** After a power cut, the disk has no such bound. After a crash, the mark can be below the recorded end. By reading, a read-only run that ends before it has registered
-loses the generation too, because the next run repeats its registration without the bound. The metadata service would have to keep the recorded end until a start has read the whole log.
+**Fix.** A read-only run is no witness, so it need not show anything. It continues the generation, and the metadata service keeps the required end (`NodeRecord.MinLogEnd`)
+until a run has read the whole log. A shorter log then gets a new generation. The identity marks the run as read-only, so a repeated registration says so too.
+An end of 0 could not serve as that mark, since an image with an empty log has it as well. A repeated rebuild takes no such disk for a witness, because no service has made the comparison.
 
-**Tests.** `TestReadOnlyRunAfterAnUnstoredRun`, `TestReadOnlyRunLetsNoShorterLogContinueAnUnstoredRun`, and the expected failure `TestReadOnlyRunAfterAPowerCutAndAnUnstoredRun`.
+**Cost.** If the read-only run was on a shorter image, the original disk can no longer resume its generation.
+
+**Tests.** `TestReadOnlyRunAfterAnUnstoredRun`, `TestReadOnlyRunAfterAPowerCutAndAnUnstoredRun` and `TestReadOnlyRunLetsNoShorterLogContinueAnUnstoredRun`.
+The bound `read_only` of `spec/identity.pml` holds without its former exemption. With a fourth run, which reads the log again, it passes too (8,961,019 states in 1 GB, so the tests omit it).

@@ -9,5 +9,8 @@ restored the older value of all 40 keys, and `diagnose --keys` called 40 of 560 
 **Invariant.** A write has an order against the cluster's writes only if its ballot identifies the kept branch. No ballot before a rebuild at version 3 does.
 [Three other cases](replay-of-an-omitted-branch.md) are fixed.
 
-**Option, not tried.** Remove those ballots from `own_ballots`, as after a forced rebuild of a version 3 cluster. An upgrade would then widen reports that
-operators have already approved to every earlier receipt, and prevent their replay, also in clusters that never forked.
+**Fix.** The reports of such a rebuild omit those ballots from `own_ballots`, as after a forced rebuild of a version 3 cluster, and their time window has no start.
+
+**Cost.** An upgrade widens reports that operators have already approved to every earlier receipt, and prevents their replay, also in clusters that never forked.
+
+**Rejected.** Widening them only once a disk of the other branch returns. Until then, or if it never does, `diagnose --keys` would still call that branch's receipts safe.

@@ -32,7 +32,16 @@ summarized range are deleted, or in which the primary's cache saves different ke
 only one. Serving it is wrong in that one, and deleting it in the other. `DAMAGED` is the only right answer (`TestCopyBehindASummaryOfDeletionsAnswersNothingWrong`,
 `TestForcedRebuildKeepsTheKeySetsOfItsLog`). A surviving history of approvals could narrow a summary to the reported ranges, but decides no key within them. That is not built.
 
-## What remains (known issue 154)
+## The copy's own lost block, and the size of one flush (issue 154)
 
-A copy cannot list the keys of its own lost block, and a later repair would bring deleted ones back, so it loses the deletion's range. A fix must copy the readable spared records above that gap.
-One flush also bounds its deletes to 256 MiB and its single lost keys to 512 KiB. A fix must apply a deletion in several flushes. Neither was attempted.
+A copy cannot list the keys of its own lost block, and a later repair would bring deleted ones back, so it lost the deletion's whole range. So did a flush with
+more than 256 MiB of deletes in memory, or 512 KiB of single lost keys. All three had one cause: a new gap hid the spared records below it.
+
+A deletion is now a merge over its ranges. It streams the deletes to tables, so they have no bound, and copies each readable spared record above the new gaps.
+A gap may then be as wide as the manifest requires: only keys without a record answer `DAMAGED` needlessly. None of this was timed.
+
+| Rejected by argument | Reason |
+| --- | --- |
+| Rewrite the copy's damaged table | A holder that returns could no longer repair the keys outside the deletion |
+| Several flushes for one deletion | The manifest would need its progress, and the gaps of single keys would still exceed it |
+| A record kind for "lost" | Exact for absent keys too, but a new table format |

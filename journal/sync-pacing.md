@@ -21,3 +21,5 @@ follows the first at once, so each usually has one write, and a record waits for
 
 **Result.** At the same number of syncs, the median write went from 246 ms to 203 and 125 ms, and time to writable from
 3.80 s to 2.87 and 2.74 s, on 24 disturbed cores. A node whose disk is slower than its budget never pauses, as before.
+
+**Later.** A record now takes [one sync](one-sync-commit.md), and the default `sync_rate` delays none, also in local clusters.

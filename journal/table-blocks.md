@@ -23,6 +23,8 @@ file's.
 tree, read on demand into one eighth of the cache. With 4.16 GB of tables and the default 64 MiB cache, peak
 resident memory was 133 MB while building and merging, and 196 MB over 200,000 uniform reads (27 µs each).
 
+The cache has since changed (`reads-of-full-nodes.md`).
+
 ## Metadata loss
 
 Options considered and not built:

@@ -45,3 +45,23 @@ changed while the write was pending". From the code, only `expireCall` ends a wr
 
 **The upgrade tests dialed 127.0.0.1:6379** in that run. Until a cluster with changed addresses has a leader, its provisional `status` shows live nodes without a
 `client_address`, [by design](row-159-clone-writes-to-original.md). go-redis replaces an empty address by its default. The tests now skip such a node.
+
+## Sources of run-to-run variation
+
+About one full run in three failed, each time in another test. These sources were examined.
+
+| Source | Finding | Now |
+| --- | --- | --- |
+| Property tests | rapid drew a new seed in each run, except under the mutants | `propertytest.Check` fixes it, and `test/imports` forbids `rapid.Check`. A loop around one check then repeats its cases, which briefly weakened the recovery properties |
+| Simulated incidents | Two runs gave the same traces for 1,339 of 1,341 tests and subtests. The other two iterated over a map | They sort its keys |
+| Expected failures | No `ExpectSymptom` ran on real processes | Unchanged |
+| Go's default timeout | The incidents yield the CPU, and took 603 s in one loaded run. On two cores they had run five sixths of their scenarios after 600 s | The lane allows an hour. With fewer than four cores, `go test ./...` runs a third of them; the lane `simulations` still runs all |
+| Tests with sockets or real processes | 266 runs of their packages at a load of 100 to 1,300, with and without the race detector, 36 of them with random delays in syncs, event loops and Raft's handshakes. One failed, during a stall of 28 s | See below |
+
+`TestDocumentedSettingsPreventResends` counted a node's transient error as the library's behavior, and now repeats an attempt in which its proxy saw one. `TestAuthorityRotatesUnderLoad` permits such errors,
+but the driver of redis-py printed only their class. On two cores, a drill once got no routes within its client's timeout, directly after the cluster was healthy, presumably in an election. It now repeats that attempt.
+
+A failed test prints the end of each process's log (`localtest`). Many tests still send single commands that a stall of over 4 s would fail.
+
+**Not explained.** In a second run on two cores, which a full CI shared, three drills timed out, and for almost four minutes no process got the lock of the port registry.
+The likely holder is the starved test process of those drills; no code waits under that lock. The incidents' sample took 238 s in that run.

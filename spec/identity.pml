@@ -29,7 +29,7 @@
 mtype = {
   NO_GUARD, CONTINUITY, STORE_FIRST, COMPLETION, REPLACES,
   TAIL_EPOCH, MARK_FIRST, MARK_RUN, MARK_MATCH, MARK_KEPT, MARK_BEFORE_STORE, STOP_MATCH, FORMER_END,
-  UNCHANGED_DISK, UNCHANGED_END, STORE_CONFIRMED, READ_ONLY_END, READ_ONLY_STOP
+  UNCHANGED_DISK, UNCHANGED_END, STORE_CONFIRMED, READ_ONLY_END, READ_ONLY_RESUMES
 };
 #include "guard.pml"
 
@@ -83,6 +83,7 @@ unsigned former_run : 3;
 unsigned former_end : 2;
 /* UnchangedDisk */
 unsigned unchanged_run : 3;
+unsigned min_log_end : 2;
 
 /*
  * A Register that was sent can arrive at any later time, and many times. Bit x of requests[r] is set once run r
@@ -96,12 +97,8 @@ typedef Request {
   unsigned short_lsn : 2;
   bit is_unstored;
   bit is_read_only;
-  bit follows_stop;
-  unsigned min_last_run_end : 2;
 };
 Request contents[MAX_RUNS + 1];
-/* Register.Stored during register_run, and otherwise 0. */
-bit is_stored_request;
 
 /* Ghost state for the properties. */
 unsigned acknowledged_length : 2;
@@ -110,8 +107,6 @@ bit has_lied;
 bit was_replaced;
 bit was_restored;
 bit has_rebooted;
-/* Known issue 221: a read-only run after an unstored one found no shutdown marker, or ended before it registered. */
-bit has_lost_log_end;
 hidden byte verified_tail_complete, witness_complete, generation_stable, run_stable, crash_keeps_tail, short_stays_known;
 
 inline copy_disk(target, source) {
@@ -145,8 +140,7 @@ inline start_run() {
   if
   :: is_read_only_run() ->
     is_intact_end_known = is_tail_verified(); intact_end = get_known_end();
-    contents[run_id].last_run_end = 0; contents[run_id].min_last_run_end = intact_end; contents[run_id].follows_stop = disk.stopped;
-    has_lost_log_end = contents[run_id - 1].is_unstored && !disk.stopped
+    contents[run_id].last_run_end = 0
   :: else
   fi;
   if
@@ -179,17 +173,16 @@ inline send_register(replaced_run) {
 
 /* State.register */
 #define get_unchanged_end() (contents[registered_run].last_run_end)
-#define bounds_unchanged_end(request) (contents[request].is_read_only && !is_stored_request && \
-  (contents[request].follows_stop && has_guard(READ_ONLY_STOP) || contents[request].min_last_run_end >= get_unchanged_end() || !has_guard(READ_ONLY_END)))
+#define reaches_end(request, end) (contents[request].last_run_end >= end || contents[request].is_read_only && has_guard(READ_ONLY_RESUMES))
 #define has_unchanged_disk(request) (unchanged_run != 0 && unchanged_run == contents[request].last_run && has_guard(UNCHANGED_DISK) && \
-  (contents[request].last_run_end >= get_unchanged_end() || bounds_unchanged_end(request) || !has_guard(UNCHANGED_END)))
-#define is_continuous(request) (registered_run != 0 && \
-  (registered_run == contents[request].last_run || has_unchanged_disk(request) || !has_guard(CONTINUITY)))
+  (reaches_end(request, get_unchanged_end()) || !has_guard(UNCHANGED_END)))
+#define has_registered_disk(request) (registered_run == contents[request].last_run && \
+  (reaches_end(request, min_log_end) || !has_guard(READ_ONLY_END)))
+#define is_continuous(request) (registered_run != 0 && (has_registered_disk(request) || has_unchanged_disk(request) || !has_guard(CONTINUITY)))
 #define replaces_registered_run(request) ((requests[request] >> registered_run) & 1 || !has_guard(REPLACES))
 #define resumes_former(request) (former_run != 0 && former_run == contents[request].last_run && \
-  (contents[request].last_run_end >= former_end || !has_guard(FORMER_END)))
+  (reaches_end(request, former_end) || !has_guard(FORMER_END)))
 inline register_run(request, is_stored) {
-  is_stored_request = is_stored;
   if
   /* Leader.handleChallenge: a former disk replaces no live run. */
   :: (resumes_former(request) || has_unchanged_disk(request)) && phase != DOWN && registered_run == run_id
@@ -198,27 +191,29 @@ inline register_run(request, is_stored) {
     /* Without CONTINUITY this would hide the violation of witness_complete. */
     check_property(run_stable, phase == DOWN || registered_run != run_id || !has_guard(CONTINUITY));
     if
-    :: is_continuous(request) -> unchanged_run = (contents[request].is_unstored && !is_stored -> contents[request].last_run : 0)
-    :: !is_continuous(request) && resumes_former(request) -> generation = member_generation; former_run = 0; unchanged_run = 0
+    :: is_continuous(request) ->
+      min_log_end = (has_unchanged_disk(request) -> get_unchanged_end() : min_log_end);
+      unchanged_run = (contents[request].is_unstored && !is_stored -> contents[request].last_run : 0)
+    :: !is_continuous(request) && resumes_former(request) -> generation = member_generation; min_log_end = former_end; former_run = 0; unchanged_run = 0
     :: else ->
-      former_end = (generation == member_generation -> 0 : former_end);
+      former_end = (generation == member_generation -> min_log_end : former_end);
       former_run = (REPEATS_RESTORES && generation == member_generation -> registered_run : former_run);
-      highest_generation++; unchanged_run = 0;
+      highest_generation++; unchanged_run = 0; min_log_end = 0;
       generation = highest_generation
     fi;
     former_end = (former_run == contents[request].short_run && former_end < contents[request].short_lsn -> contents[request].short_lsn : former_end);
-    registered_run = request;
-    check_property(generation_stable, was_replaced || contents[request].short_run != 0 || HAS_UNSTORED_RUNS && has_lied || has_lost_log_end ||
+    registered_run = request; min_log_end = (contents[request].is_read_only -> min_log_end : 0);
+    check_property(generation_stable, was_replaced || contents[request].short_run != 0 || HAS_UNSTORED_RUNS && has_lied ||
       member_generation == 0 || generation == member_generation)
   fi;
-  unchanged_run = (is_stored && request == registered_run -> 0 : unchanged_run);
-  is_stored_request = false
+  unchanged_run = (is_stored && request == registered_run -> 0 : unchanged_run)
 }
 
 /* The evidence of a registered run that holds no role. */
 #define is_witness() (generation == member_generation)
-/* A read-only run gives none. It is checked for the next run, which finds a log short that ends before intact_end. */
-#define holds_acknowledged() (disk.log_length >= acknowledged_length || intact_end > disk.log_length)
+/* A read-only run gives none. It is checked for the next run, which gets a new generation if its log ends before either bound. */
+#define holds_acknowledged() (disk.log_length >= acknowledged_length || intact_end > disk.log_length || \
+  min_log_end > disk.log_length && has_guard(READ_ONLY_END))
 inline check_evidence() {
   check_property(verified_tail_complete, !is_witness() || disk.replica_tail_epoch != tail_epoch || holds_acknowledged());
   check_property(witness_complete, !is_witness() || has_lied || holds_acknowledged());
@@ -231,7 +226,6 @@ inline end_run() {
   for (run_index : 1 .. MAX_RUNS) {
     marks[run_index] = (run_index == disk.run_id || run_index == image.run_id -> marks[run_index] : 0)
   };
-  has_lost_log_end = has_lost_log_end || is_read_only_run() && contents[run_id - 1].is_unstored && registered_run != run_id;
   is_intact_end_known = false; intact_end = 0;
   phase = DOWN; last_run = 0; tail_epoch = 0; short_run = 0; short_lsn = 0; has_role = false; is_unstored = false
 }

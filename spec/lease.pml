@@ -1,5 +1,5 @@
 /*
- * internal/meta/lease.go, and Assignments that arrive late. There are no clocks: time passes for all timers at
+ * internal/meta/liveness/lease.go, and Assignments that arrive late. There are no clocks: time passes for all timers at
  * once, and each lease lasts as long as the leader's bound on it, which is the worst case that bounded drift allows.
  */
 

@@ -106,14 +106,14 @@ hidden byte slot;
 #define hides_loss(g) (g <= grant_count && grants[g].is_holder_short && !grants[g].is_holder_refuted)
 #define has_grant(h) (is_held_by(1, h) && grants[1].is_recorded || is_held_by(2, h) && grants[2].is_recorded)
 
-/* Node.applyMarkHolders, with the records of the same Assignment. */
+/* Sender.ApplyHolders, with the records of the same Assignment. */
 inline apply_assignment() {
   for_each_grant { grants[slot].is_awaited = grants[slot].is_recorded && grants[slot].node_run == own_run }
   for (slot : 0 .. HOLDERS - 1) { holders[slot].is_known_moved = holders[slot].is_moved }
   skip
 }
 
-/* Leader.stopRefutedPartitions */
+/* Executor.StopRefutedPartitions */
 inline stop_if_refuted() {
   is_stopped = is_stopped || is_sealed && has_guard(LATE_MARK) && has_missed_mark((has_guard(SEAL_KEEPS_RUN) -> sealed_run : member_run)) &&
                !(has_guard(REACHED_MARK) && (upholds_seal(1) || upholds_seal(2) || upholds_seal(3)));
@@ -140,7 +140,7 @@ inline cut_log(length) {
 #define lose_newest_mark grants[slot].stored = (grants[slot].stored > 0 -> grants[slot].stored - 1 : 0)
 
 #define holder_steps(h) \
-  /* Leader.planMarkHolders */ \
+  /* Tracker.planHolders */ \
   :: d_step { grant_count < MAX_GRANTS && !has_grant(h) && !holders[h].is_moved && !is_copied -> \
        grant_count++; \
        grants[grant_count].node_run = registered_run; grants[grant_count].holder = h; grants[grant_count].is_recorded = true; \
@@ -175,17 +175,17 @@ inline cut_log(length) {
   :: d_step { grants[g].is_recorded && grants[g].node_run == registered_run -> grants[g].is_recorded = false } \
   :: d_step { !has_guard(FRESH_GRANT) && g <= grant_count && grants[g].node_run == registered_run -> grants[g].is_recorded = true } \
   :: d_step { !has_guard(RECORD_HOLDER_DROP) -> grants[g].is_awaited = false } \
-  /* Node.sendMarks */ \
+  /* Sender.HandleSynced */ \
   :: d_step { grants[g].is_awaited -> grants[g].sent_mark = (has_guard(MARK_AFTER_SYNC) -> synced : written) } \
-  /* Node.holdMark */ \
+  /* Store.HoldMark */ \
   :: d_step { grants[g].sent_mark > grants[g].received && !(has_guard(HOLDER_FENCE) && grants[g].is_fenced) && \
               (!has_guard(HOLDER_RUN) || holder_of(g).run_count == grants[g].holder_run) -> grants[g].received = grants[g].sent_mark } \
   :: d_step { grants[g].received > grants[g].stored -> \
        grants[g].stored = grants[g].received; grants[g].sent_confirmation = grants[g].stored; \
        grants[g].stored_while_shared = (holder_of(g).is_known_moved -> grants[g].stored_while_shared : grants[g].stored) } \
-  /* Node.handleStoredMark */ \
+  /* Sender.HandleStored */ \
   :: d_step { grants[g].is_awaited && grants[g].sent_confirmation > grants[g].confirmed -> grants[g].confirmed = grants[g].sent_confirmation } \
-  /* Leader.queryMarks and Node.answerMarkQueries. A new leader asks again. */ \
+  /* Tracker.queryMarks and Store.ApplyAssignment. A new leader asks again. */ \
   :: d_step { grants[g].is_recorded && run_end[grants[g].node_run] != 0 && \
               (!has_guard(HOLDER_GENERATION) || holder_of(g).generation == grants[g].holder_generation) -> \
        grants[g].is_answered = true; grants[g].answer = grants[g].received; grants[g].is_fenced = true; \

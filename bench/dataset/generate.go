@@ -51,20 +51,25 @@ func generateTables(directory string, arguments []string) {
 	megabytes := flags.Float64("megabytes", 0, "size of each partition")
 	isShared := flags.Bool("shared", false, "give every partition all keys, in shared extents; the file system must support reflinks")
 	hasOptionalRun := flags.Bool("merge-due", false, "also write the run that install -merge-due needs")
+	isMerged := flags.Bool("merged", false, "write only the oldest run, which has no garbage")
 	requireSuccess(flags.Parse(arguments))
 
-	partitionCount := requireResult(config.Load(clusterFile)).Partitions
+	cluster := requireResult(config.Load(clusterFile))
+	partitionCount := cluster.Partitions
 	keyIndexes := make([][]uint32, partitionCount)
 	if *isShared {
 		keyIndexes = keyIndexes[:1]
 	}
 	runs, keyCount := planRuns(*megabytes*1e6, *hasOptionalRun)
+	if *isMerged {
+		runs, keyCount = runs[len(runs)-1:], *megabytes*1e6/storedRecordSize
+	}
 	if keyCount *= float64(len(keyIndexes)); *megabytes < 1 || keyCount > math.MaxUint32 {
 		log.Fatalf("-megabytes is %v, expected at least 1, and at most %d keys in all", *megabytes, uint32(math.MaxUint32))
 	}
 	data := &dataset{KeyCount: uint32(keyCount), Runs: runs}
 	for index := range data.KeyCount {
-		partition := model.PartitionForKey(data.formatKey(index), len(keyIndexes))
+		partition := model.KeyMap{Hash: cluster.KeyHash, PartitionCount: len(keyIndexes)}.FindPartition(data.formatKey(index))
 		keyIndexes[partition] = append(keyIndexes[partition], index)
 	}
 

@@ -48,7 +48,7 @@ type load struct {
 
 func runLoad(directory string, arguments []string) {
 	flags := flag.NewFlagSet("load", flag.ExitOnError)
-	operation := flags.String("operation", "get", "get, set or ifeq")
+	operation := flags.String("operation", "get", "get, absent (a get of a key that does not exist), set or ifeq")
 	rate := flags.Float64("rate", 1000, "requests per second")
 	duration := flags.Duration("duration", 10*time.Second, "length of the schedule; with -cycles, its timeout")
 	cycleCount := flags.Int("cycles", 0, "end after this number of merge cycles of node n0")
@@ -56,8 +56,8 @@ func runLoad(directory string, arguments []string) {
 	seed := flags.Uint64("seed", rand.Uint64(), "seed of the key selection")
 	pids := flags.String("pids", "", "process IDs of the nodes, whose resource usage is printed")
 	requireSuccess(flags.Parse(arguments))
-	if !slices.Contains([]string{"get", "set", "ifeq"}, *operation) || *rate <= 0 || *keyLimit == 0 {
-		log.Fatalf("-operation is %q, -rate %v and -keys %d, expected get, set or ifeq, and positive numbers", *operation, *rate, *keyLimit)
+	if !slices.Contains([]string{"get", "absent", "set", "ifeq"}, *operation) || *rate <= 0 || *keyLimit == 0 {
+		log.Fatalf("-operation is %q, -rate %v and -keys %d, expected get, absent, set or ifeq, and positive numbers", *operation, *rate, *keyLimit)
 	}
 
 	l := &load{
@@ -94,11 +94,13 @@ func runLoad(directory string, arguments []string) {
 	}
 	sampleCount := min(len(l.writtenIndexes), readBackCount)
 	l.checkKeys(sampleCount, func(number int) uint32 { return l.writtenIndexes[number*len(l.writtenIndexes)/sampleCount] })
-	if l.operation != "get" {
+	if l.isWrite() {
 		saveFile(directory, writeCountsFile, l.writeCounts)
 	}
 	fmt.Println(summary)
 }
+
+func (l *load) isWrite() bool { return l.operation == "set" || l.operation == "ifeq" }
 
 // acquireKey selects a key whose value is known, and excludes it from other requests.
 func (l *load) acquireKey() (index uint32, writeCount uint16) {
@@ -117,8 +119,10 @@ func (l *load) acquireKey() (index uint32, writeCount uint16) {
 func (l *load) submitRequest(scheduledAt time.Time) {
 	index, writeCount := l.acquireKey()
 	request := client.Request{Operation: client.OperationGet, Key: l.formatKey(index)}
-	isWrite := l.operation != "get"
-	if isWrite {
+	if l.operation == "absent" {
+		request.Key = append(request.Key, 'x')
+	}
+	if l.isWrite() {
 		request.Operation, request.Value = client.OperationSet, l.computeValue(index, writeCount+1)
 	}
 	if l.operation == "ifeq" {
@@ -131,13 +135,13 @@ func (l *load) submitRequest(scheduledAt time.Time) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		switch {
-		case errors.Is(result.Err, client.ErrDamaged) || result.ConditionFailed:
+		case errors.Is(result.Err, client.ErrDamaged) || result.ConditionFailed || result.Found && l.operation == "absent":
 			log.Fatalf("%s of %s after %d writes has the result %+v", l.operation, request.Key, writeCount, result)
 		case errors.Is(result.Err, client.ErrUnknown):
 			writeCount = unknownCount
-		case result.Err == nil && isWrite:
+		case result.Err == nil && l.isWrite():
 			writeCount, l.writtenIndexes = writeCount+1, append(l.writtenIndexes, index)
-		case result.Err == nil:
+		case result.Err == nil && l.operation == "get":
 			requireSuccess(l.checkValue(index, writeCount, result.Value))
 		}
 		if l.writeCounts[index] = writeCount; result.Err == nil {
@@ -177,6 +181,10 @@ func (l *load) formatLatency(elapsed time.Duration) string {
 	}
 	slices.Sort(l.latencies)
 	getMilliseconds := func(percent int) float64 { return l.latencies[(count-1)*percent/100].Seconds() * 1000 }
-	return fmt.Sprintf("%.0f/s for %.0f s, %d failed; p50 %.1f, p99 %.1f, max %.0f ms",
+	summary := fmt.Sprintf("%.0f/s for %.0f s, %d failed; p50 %.1f, p99 %.1f, max %.0f ms",
 		float64(count)/elapsed.Seconds(), elapsed.Seconds(), l.failureCount, getMilliseconds(50), getMilliseconds(99), getMilliseconds(100))
+	if l.lastFailure != nil {
+		summary += fmt.Sprintf("; last failure: %v", l.lastFailure)
+	}
+	return summary
 }

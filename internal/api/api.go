@@ -58,6 +58,7 @@ type Request struct {
 	// PartitionCount is that of the caller's cluster file. If it is not 0, it must be the cluster's.
 	PartitionCount int             `json:"partition_count,omitempty"`
 	Cluster        *config.Cluster `json:"cluster,omitempty"`
+	Member         *config.Meta    `json:"member,omitempty"`
 	Assignments    []string        `json:"assignments,omitempty"`
 	// ListedNodes names the nodes of the caller's cluster file.
 	ListedNodes []string `json:"listed_nodes,omitempty"`
@@ -67,6 +68,7 @@ type Request struct {
 
 	Revocation wire.Revocation `json:"revocation,omitzero"`
 	Restore    *RestoreRequest `json:"restore,omitempty"`
+	Top        TopRequest      `json:"top,omitzero"`
 }
 
 // Error is the body of a failed request.
@@ -80,12 +82,17 @@ type Error struct {
 	IsWaiting bool `json:"waiting,omitempty"`
 }
 
+// KeyHashUnknown is the Status.KeyHash of a source that lacks the cluster's current definition.
+const KeyHashUnknown = "unknown"
+
 // Status summarizes the cluster.
 type Status struct {
 	Leader     string          `json:"leader"`
 	Nodes      []NodeStatus    `json:"nodes"`
 	Partitions PartitionCounts `json:"partitions"`
 	Rebuild    RebuildStatus   `json:"rebuild"`
+	// KeyHash is the name of a model.KeyHash, or KeyHashUnknown. A release that omits it has model.KeyHashCRC32.
+	KeyHash string `json:"key_hash"`
 	// Conditions lists everything that is wrong, and Alarms those of them that no other field shows. AddConditions sets both.
 	Conditions []Condition  `json:"conditions"`
 	Alarms     []string     `json:"alarms"`
@@ -149,11 +156,13 @@ type RebuildStatus struct {
 	LatencyFactor       float64 `json:"latency_factor"`
 	// FixedRate is each node's bytes per second, or 0 if the controller finds the rate.
 	FixedRate int64 `json:"fixed_rate"`
-	// ConflictNodes exceed the latency budget at the lowest rate that the deadline, a second copy or the backstop allows.
+	// ConflictNodes exceed the latency budget at the lowest rate that the deadline, a second copy or the latency limit allows.
 	ConflictNodes []string `json:"conflict_nodes"`
 	// MissingBytes is the size of the copies that no live node has been given, and SpareBytes what the live nodes can take.
 	MissingBytes int64 `json:"missing_bytes"`
 	SpareBytes   int64 `json:"spare_bytes"`
+	// Waits has one element for each kind of timer that postpones a recovery or a new copy.
+	Waits []PendingWait `json:"waits"`
 }
 
 // PartitionList lists all partitions by ID.
@@ -257,7 +266,7 @@ type StopCheck struct {
 // DrainState is the progress of a drain. Callers repeat the request until Done is set.
 type DrainState struct {
 	StopCheck
-	// RoleCount is the number of roles that the node still holds.
+	// RoleCount is the number of roles that the node still holds, as a mark holder too.
 	RoleCount int  `json:"roles"`
 	Done      bool `json:"done"`
 }

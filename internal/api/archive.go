@@ -50,6 +50,8 @@ type RestoreRequest struct {
 	// Source has no Fence.
 	Source      model.RestoreSource `json:"source"`
 	ClusterTime model.ClusterTime   `json:"cluster_time"`
+	// KeyHash is the archive's, which the cluster adopts.
+	KeyHash model.KeyHash `json:"key_hash,omitempty"`
 	// Partitions is indexed by partition.
 	Partitions []RestoredPartition `json:"partitions"`
 	// CompleteUntil is the time up to which Partitions have every acknowledged write, or nil. It is not sent.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -18,7 +19,7 @@ const (
 	SeverityCritical Severity = "critical"
 	// SeverityWarning: a further fault, or time, makes it critical.
 	SeverityWarning Severity = "warning"
-	// SeverityNotice: an operator has begun something and not ended it.
+	// SeverityNotice: an operator has begun something and not ended it, or has left a protection off.
 	SeverityNotice Severity = "notice"
 )
 
@@ -57,6 +58,7 @@ const (
 	ConditionCredentialFiles     ConditionKind = "credential_files_unusable"
 	ConditionQuorumColocated     ConditionKind = "quorum_colocated"
 	ConditionNodeDraining        ConditionKind = "node_draining"
+	ConditionMarksOff            ConditionKind = "marks_off"
 	ConditionRebuildPaused       ConditionKind = "rebuild_paused"
 )
 
@@ -105,6 +107,7 @@ var ConditionRules = []ConditionRule{
 	{ConditionQuorumColocated, SeverityWarning, true, "salvor ok-to-stop SUBJECT"},
 	{ConditionNodeDraining, SeverityNotice, false, "salvor drain --cancel SUBJECT"},
 	{ConditionRebuildPaused, SeverityNotice, false, "salvor rebuild resume"},
+	{ConditionMarksOff, SeverityNotice, false, fmt.Sprint("salvor settings set mark_holders=", model.DefaultHolderCount)},
 }
 
 // SubjectCluster is the subject of a condition that concerns no single process, rack or zone.

@@ -72,6 +72,10 @@ type PartitionDiagnosis struct {
 	// Running lists the live nodes of WaitingFor, and ReplacedDisks those of them of which only a former disk can help.
 	Running       []string `json:"running,omitempty"`
 	ReplacedDisks []string `json:"replaced_disks,omitempty"`
+	// FormerCopies lists the nodes outside WaitingFor that are down and have a copy. They prove nothing, but may reduce Loss.
+	FormerCopies []string `json:"former_copies,omitempty"`
+	// RecoversAutomatically is set if remote marks prove that Loss has no acknowledged write. An approval then only ends the wait for the nodes.
+	RecoversAutomatically bool `json:"recovers_automatically,omitempty"`
 }
 
 // Survivor is one node's evidence, clipped by the recorded seals.
@@ -92,7 +96,7 @@ type Loss struct {
 	BestCopy    Point        `json:"best_copy"`
 	FirstDecree model.Decree `json:"first_decree"`
 	LastDecree  model.Decree `json:"last_decree"`
-	// LastDecreeSource is "seal", "witness", "decree_limit" or "block".
+	// LastDecreeSource is "seal", "witness", "remote_mark", "decree_limit" or "block".
 	LastDecreeSource string       `json:"last_decree_source"`
 	CommittedThrough model.Decree `json:"committed_through"`
 	FromTime         time.Time    `json:"from_time"`
@@ -113,6 +117,8 @@ type Loss struct {
 	// LikelyLastDecree and LikelyToTime estimate the last acknowledged write. Only LastDecree and ToTime are proven.
 	LikelyLastDecree model.Decree `json:"likely_last_decree"`
 	LikelyToTime     time.Time    `json:"likely_to_time"`
+	// DecreeLimit is set in a pending report with the source "remote_mark". Its lead over LastDecree follows the recent write rate.
+	DecreeLimit model.Decree `json:"decree_limit,omitempty"`
 	// Ballot is that of the last primary that may have assigned a decree at risk. An approval before cluster version 3 lacks it.
 	Ballot model.Ballot `json:"ballot,omitempty"`
 	// OwnBallots is set after a forced rebuild of the metadata. A receipt with any other ballot is at risk, whatever its decree.

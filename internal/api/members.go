@@ -10,11 +10,50 @@ const (
 	PathMember = "/v1/member"
 	// PathView takes an optional Partition. It returns a member's encoded state or, on a node's first port, a wire.NodeView.
 	PathView = "/v1/view"
+	// PathMemberList is on the first port of every process. It returns the newest model.MemberList that the process knows, or null.
+	PathMemberList = "/v1/member-list"
 )
+
+// Endpoints of the leader that return a MemberChange. Both can be repeated.
+const (
+	PathAddMember    = "/v1/members/add"    // Takes Member.
+	PathRemoveMember = "/v1/members/remove" // Takes Name.
+)
+
+// ClusterHeader is the HTTP header with the caller's cluster ID. A process of another cluster answers 421.
+const ClusterHeader = "Salvor-Cluster"
+
+// Roles of a metadata member. One that is catching up to become a voter is a standby until then.
+const (
+	MemberVoter   = "voter"
+	MemberStandby = "standby"
+)
+
+// GetMemberRole returns MemberVoter or MemberStandby.
+func GetMemberRole(member config.Meta) string {
+	if member.Standby {
+		return MemberStandby
+	}
+	return MemberVoter
+}
+
+// MemberChange is the state of a change of the members.
+type MemberChange struct {
+	IsComplete bool         `json:"complete"`
+	Members    []MemberRole `json:"members"`
+}
+
+// MemberRole is one member of a MemberChange.
+type MemberRole struct {
+	Name string `json:"name"`
+	Role string `json:"role"`
+}
 
 // MetaStatus describes one metadata member.
 type MetaStatus struct {
-	Name    string `json:"name"`
+	Name string `json:"name"`
+	// Role is MemberVoter or MemberStandby. An earlier program leaves it empty.
+	Role    string `json:"role"`
 	Alive   bool   `json:"alive"`
 	Zone    string `json:"zone,omitempty"`
 	Rack    string `json:"rack,omitempty"`
@@ -24,7 +63,7 @@ type MetaStatus struct {
 
 // NewMetaStatus returns what the cluster file tells of member.
 func NewMetaStatus(member config.Meta) MetaStatus {
-	return MetaStatus{Name: member.Name, Zone: member.Zone, Rack: member.Rack, Address: member.Address}
+	return MetaStatus{Name: member.Name, Role: GetMemberRole(member), Zone: member.Zone, Rack: member.Rack, Address: member.Address}
 }
 
 // FormatLocation tells where the member's machine is.

@@ -9,14 +9,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
-// The values of QuarantinedWrite.Operation.
-const (
-	OperationSet    = "set"
-	OperationDelete = "delete"
-	// OperationDamaged is a set whose value is lost.
-	OperationDamaged = "damaged"
-)
-
 // QuarantineList lists what recoveries discarded.
 type QuarantineList struct {
 	Items       []QuarantineItem `json:"items"`
@@ -100,34 +92,4 @@ func MergeKeyRanges(known, added []KeyRange) []KeyRange {
 		}
 	}
 	return known
-}
-
-// QuarantinedWrite is one discarded write. A key from a discarded checkpoint has decree 0.
-type QuarantinedWrite struct {
-	Ballot    model.Ballot `json:"ballot"`
-	Decree    model.Decree `json:"decree"`
-	Time      time.Time    `json:"time"`
-	Operation string       `json:"operation"`
-	Key       Text         `json:"key"`
-	Value     Text         `json:"value"`
-	// TableDecree is the decree of a key from a checkpoint, if its table stores one.
-	TableDecree model.Decree      `json:"table_decree,omitempty"`
-	ExpiresAt   model.ClusterTime `json:"expires_at_ms,omitempty"`
-}
-
-// DescribeWrite converts a set or a delete. damaged lists, in order, the decrees whose values are lost.
-func DescribeWrite(entry *model.Entry, damaged []model.Decree) (QuarantinedWrite, error) {
-	write := QuarantinedWrite{
-		Ballot: entry.Ballot, Decree: entry.Decree, Time: time.Unix(0, entry.Time).UTC(),
-		Operation: OperationSet, Key: entry.Key, Value: entry.Value, ExpiresAt: entry.ExpiresAt,
-	}
-	if entry.Ballot == 0 {
-		write.Decree, write.TableDecree = 0, entry.Decree
-	}
-	if entry.Kind == model.EntryDelete {
-		write.Operation = OperationDelete
-	} else if _, isDamaged := slices.BinarySearch(damaged, entry.Decree); isDamaged {
-		write.Operation = OperationDamaged
-	}
-	return write, entry.Validate()
 }

@@ -5,10 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
 func TestTextRoundTripsEveryByteString(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		original := append(Text(rapid.String().Draw(t, "runes")), rapid.SliceOf(rapid.Byte()).Draw(t, "bytes")...)
 		var decoded Text
 		require.NoError(t, decoded.UnmarshalText([]byte(original.String())))

@@ -84,3 +84,7 @@ func (e *Environment) GetLikelyTime() model.ClusterTime {
 	}
 	return e.CommittedTime
 }
+
+func (e *Environment) getTimeToLive(expiresAt model.ClusterTime) int64 {
+	return int64(max(expiresAt-e.Clock.GetTimeToLiveOrigin(), 0))
+}

@@ -4,47 +4,69 @@ import (
 	"unsafe"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
 )
 
-// keyIndex maps keys to their newest entries among those before end.
+// location is an operation of the log: an index into its entries, and the offset for model.Entry.GetOperation.
+type location struct{ index, offset int32 }
+
+func (l location) getOperation(entries []model.Entry) model.Operation {
+	return entries[l.index].GetOperation(int(l.offset))
+}
+
+func (l location) getVersion(entries []model.Entry) table.Version {
+	return table.NewVersion(l.getOperation(entries), entries[l.index].Decree)
+}
+
+// isUserOperation reports whether an operation of entry is on a user's key.
+func isUserOperation(entry *model.Entry, operation *model.Operation) bool {
+	return entry.Kind != model.EntryTransaction || !operation.Type.IsOwned() && (operation.Type != model.TypeNone || model.IsUserKey(operation.Key))
+}
+
+// viewString returns the bytes of an entry, which are immutable, as a string.
+func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
+// keyIndex maps users' keys to their newest operations among the entries before end.
 type keyIndex struct {
-	// positions holds indexes into the log's entries.
-	positions map[string]int
+	locations map[string]location
 	end       int
 }
 
-// findEntry extends the index to all of entries, and returns the newest one of key, or nil.
-func (x *keyIndex) findEntry(entries []model.Entry, key []byte) *model.Entry {
-	if x.positions == nil {
-		x.positions = make(map[string]int)
+// findVersion extends the index to all of entries, and returns the newest state of key in them.
+func (x *keyIndex) findVersion(entries []model.Entry, key []byte) (version table.Version, isFound bool) {
+	if x.locations == nil {
+		x.locations = make(map[string]location)
 	}
 	for ; x.end < len(entries); x.end++ {
-		if entry := &entries[x.end]; entry.IsWrite() {
-			x.positions[unsafe.String(unsafe.SliceData(entry.Key), len(entry.Key))] = x.end // Keys are immutable.
+		entry := &entries[x.end]
+		for offset, operation := range entry.Operations() {
+			if isUserOperation(entry, &operation) {
+				x.locations[viewString(operation.Key)] = location{int32(x.end), int32(offset)}
+			}
 		}
 	}
-	if position, found := x.positions[string(key)]; found {
-		return &entries[position]
+	if found, isFound := x.locations[string(key)]; isFound {
+		return found.getVersion(entries), true
 	}
-	return nil
+	return table.Version{}, false
 }
 
-// findCommittedEntry returns the newest committed entry of key in the log, or nil.
-func (m *Machine) findCommittedEntry(key []byte) *model.Entry {
+// findCommittedVersion returns the state of key after the committed entries, if one of them writes it.
+func (m *Machine) findCommittedVersion(key []byte) (version table.Version, isFound bool) {
 	entries, committedCount := m.log.GetLogEntries()
-	return m.committed.findEntry(entries[:committedCount], key)
+	return m.committed.findVersion(entries[:committedCount], key)
 }
 
-// findNewestEntry returns the newest entry of key in the log, committed or not, or nil.
-func (m *Machine) findNewestEntry(key []byte) *model.Entry {
+// findLoggedVersion is findCommittedVersion for all entries.
+func (m *Machine) findLoggedVersion(key []byte) (version table.Version, isFound bool) {
 	entries, committedCount := m.log.GetLogEntries()
 	if m.uncommitted.end <= committedCount {
 		m.uncommitted = keyIndex{end: committedCount}
 	}
 	if committedCount < len(entries) {
-		if entry := m.uncommitted.findEntry(entries, key); entry != nil {
-			return entry
+		if version, isFound = m.uncommitted.findVersion(entries, key); isFound {
+			return version, true
 		}
 	}
-	return m.committed.findEntry(entries[:committedCount], key)
+	return m.committed.findVersion(entries[:committedCount], key)
 }

@@ -30,16 +30,14 @@ func (m *Machine) StartRead(read *Read, handler ReadHandler) {
 		m.scanKeys(read, handler)
 		return
 	}
-	var entry *model.Entry
+	findVersion := m.findCommittedVersion
 	if read.IncludesUncommitted {
-		entry = m.findNewestEntry(read.Request.Key)
-	} else {
-		entry = m.findCommittedEntry(read.Request.Key)
+		findVersion = m.findLoggedVersion
 	}
-	if entry != nil {
-		m.finishLookup(read, handler, table.NewVersion(entry), nil)
-	} else if manifest := m.log.GetManifest(); manifest.IsEmpty() {
-		m.finishLookup(read, handler, table.NewAbsentVersion(manifest), nil)
+	if version, isFound := findVersion(read.Request.Key); isFound {
+		m.finishLookup(read, handler, version, nil)
+	} else if version, isCached := m.findCachedVersion(read.Request.Key); isCached {
+		m.finishLookup(read, handler, version, nil)
 	} else {
 		m.env.Tables.LookupForClient(m.partition, m.log.GetReadManifest(), read.Request.Key, func(version table.Version, err error) {
 			m.finishLookup(read, handler, version, err)
@@ -47,15 +45,21 @@ func (m *Machine) StartRead(read *Read, handler ReadHandler) {
 	}
 }
 
+// findCachedVersion returns the state of key in the tables, if that needs no I/O. A worker would cost more than the lookup.
+func (m *Machine) findCachedVersion(key []byte) (version table.Version, isCached bool) {
+	if manifest := m.log.GetManifest(); manifest.IsEmpty() {
+		return table.NewAbsentVersion(manifest), true
+	}
+	return m.env.Tables.Store.LookupCached(m.partition, m.log.GetReadManifest(), key)
+}
+
 // FindLastWrite returns the decree of the last entry, committed or not, that may affect the result of request, or 0.
 func (m *Machine) FindLastWrite(request *wire.Request) model.Decree {
 	if entries, _ := m.log.GetLogEntries(); request.Operation == wire.OperationScan && len(entries) > 0 {
 		return entries[len(entries)-1].Decree
 	}
-	if entry := m.findNewestEntry(request.Key); entry != nil {
-		return entry.Decree
-	}
-	return 0
+	version, _ := m.findLoggedVersion(request.Key)
+	return version.Decree
 }
 
 func (m *Machine) finishLookup(read *Read, handler ReadHandler, version table.Version, err error) {
@@ -66,14 +70,18 @@ func (m *Machine) finishLookup(read *Read, handler ReadHandler, version table.Ve
 func (m *Machine) newReadResponse(request *wire.Request, version *table.Version) wire.Response {
 	response := wire.Response{Found: version.Exists}
 	switch {
+	case version.Type.IsCollection() && (request.Operation == wire.OperationGet || needsString(request.Options)):
+		return wrongTypeResponse
 	case request.Operation == wire.OperationGet:
 		response.Value = version.Value
+	case request.Operation == wire.OperationExists && request.Options == nil && version.Type.IsCollection():
+		response.Value = []byte{byte(version.Type)}
 	case request.Options != nil:
 		response.Verdict = evaluateCondition(request.Options, version, model.ClusterTime(request.Options.Expiry))
 	case request.Operation == wire.OperationTimeToLive && version.ExpiresAt == 0:
 		response.TimeToLive = wire.NoExpiry
 	case request.Operation == wire.OperationTimeToLive:
-		response.TimeToLive = int64(max(version.ExpiresAt-m.env.Clock.GetTimeToLiveOrigin(), 0))
+		response.TimeToLive = m.env.getTimeToLive(version.ExpiresAt)
 	}
 	return response
 }
@@ -84,7 +92,11 @@ func (m *Machine) scanKeys(read *Read, handler ReadHandler) {
 		entries = entries[:committedCount]
 	}
 	request := &read.Request
-	m.env.Tables.ListKeys(m.partition, m.log.GetReadManifest(), entries, request.Key, request.Limit, read.time, func(page table.KeyPage, err error) {
+	query := table.KeyQuery{Start: request.Key, Limit: request.Limit, Time: read.time}
+	if len(request.Value) > 0 {
+		query.Type = model.ValueType(request.Value[0])
+	}
+	m.env.Tables.ListKeys(m.partition, m.log.GetReadManifest(), entries, query, func(page table.KeyPage, err error) {
 		m.finishRead(read, handler, wire.Response{Keys: page.Keys, Found: page.Next != nil, Value: page.Next}, page.FirstExpiry, err)
 	})
 }

@@ -9,9 +9,9 @@ import (
 )
 
 // A write is evaluated against the end of the log, in the step that assigns its decree. The entry holds the result: a
-// plain set or delete, and what a retry must be answered. A write whose condition fails is a read.
+// set, a delete or the operations of a transaction, and what a retry must be answered. A write that changes nothing is a read.
 
-// Write is one attempt of a client's write.
+// Write is one attempt of a client's write, or of a query.
 type Write struct {
 	// Entry is the request as a set, until Evaluate makes it the result. It refers to the request's buffers.
 	Entry     model.Entry
@@ -19,6 +19,8 @@ type Write struct {
 	options   *wire.Options
 	// stored is nil unless the key has just been read from the tables.
 	stored *storedVersion
+	// reads is nil unless a run of a transaction has missed a record.
+	reads *tableReads
 }
 
 // storedVersion is what the tables of manifest hold for the key of a write.
@@ -37,7 +39,7 @@ func (w *Write) SetRequest(request *wire.Request) {
 func (w *Write) IsBlind() bool { return w.operation == wire.OperationSet && w.options == nil }
 
 // ReleaseStoredValue frees what LoadStoredValue has read.
-func (w *Write) ReleaseStoredValue() { w.stored = nil }
+func (w *Write) ReleaseStoredValue() { w.stored, w.reads = nil, nil }
 
 // Outcome tells the caller of Evaluate how to continue.
 type Outcome uint8
@@ -51,10 +53,13 @@ const (
 	OutcomeRefused
 	// OutcomeUnchanged has no entry. Result.Response holds once Result.Barrier is committed.
 	OutcomeUnchanged
-	// OutcomeSet, OutcomeRewrite and OutcomeDelete have made Write.Entry final. A rewrite repeats the stored value.
+	// OutcomeSet, OutcomeRewrite and OutcomeDelete have made Write.Entry final. A rewrite repeats the stored value, and a
+	// delete adds no value.
 	OutcomeSet
 	OutcomeRewrite
 	OutcomeDelete
+	// OutcomeConfirmation has made Write.Entry a rewrite that changes nothing, and has no write ID. Result.Response holds once that is committed.
+	OutcomeConfirmation
 )
 
 // Result holds the details of an Outcome.
@@ -69,8 +74,11 @@ type Result struct {
 }
 
 // Evaluate executes write against the end of the log, and fills the zero result. It changes no state: a final entry takes
-// effect if the caller appends it before any other.
+// effect if the caller appends a copy of it before the next call.
 func (m *Machine) Evaluate(write *Write, wait ExpiryWait, result *Result) Outcome {
+	if write.operation.HasTransaction() {
+		return m.evaluateTransaction(write, wait, result)
+	}
 	current, isRead := table.Version{}, true
 	if write.operation != wire.OperationSet || write.options.ReadsKey() {
 		current, isRead = m.findNewestVersion(write)
@@ -87,26 +95,26 @@ func (m *Machine) Evaluate(write *Write, wait ExpiryWait, result *Result) Outcom
 	}
 }
 
-// findNewestVersion returns the state of write's key at the end of the log. It returns false if that needs the tables.
+// findNewestVersion returns the state of write's key at the end of the log. It returns false if that needs the disk.
 func (m *Machine) findNewestVersion(write *Write) (table.Version, bool) {
-	if newest := m.findNewestEntry(write.Entry.Key); newest != nil {
-		return table.NewVersion(newest), true
+	if version, isFound := m.findLoggedVersion(write.Entry.Key); isFound {
+		return version, true
 	}
-	switch manifest := m.log.GetManifest(); {
-	case manifest.IsEmpty():
-		return table.NewAbsentVersion(manifest), true
-	case write.stored != nil && write.stored.manifest == manifest:
+	if write.stored != nil && write.stored.manifest == m.log.GetManifest() {
 		return write.stored.Version, true
-	default:
-		return table.Version{}, false
 	}
+	return m.findCachedVersion(write.Entry.Key)
 }
 
 // LoadHandler receives the end of LoadStoredValue.
 type LoadHandler interface{ HandleLoaded(err error) }
 
-// LoadStoredValue reads the key of write from the tables into write.
+// LoadStoredValue reads what Evaluate has missed from the tables into write.
 func (m *Machine) LoadStoredValue(write *Write, handler LoadHandler) {
+	if write.reads != nil {
+		write.reads.load(m, handler.HandleLoaded)
+		return
+	}
 	stored := &storedVersion{manifest: m.log.GetManifest()}
 	m.env.Tables.LookupForClient(m.partition, m.log.GetReadManifest(), write.Entry.Key, func(version table.Version, err error) {
 		if err == nil {
@@ -121,8 +129,12 @@ func (m *Machine) decideWrite(write *Write, options *wire.Options, current *tabl
 	response := &result.Response
 	expiresAt, hasPassed, isKnown := m.env.computeExpiry(options, current)
 	if !isKnown {
-		response.Status, response.Detail = wire.StatusTryAgain, "too few wall clocks agree on the time for a relative expiry"
+		response.Status, response.Detail = wire.StatusTryAgain, errTimeNotAgreed.Error()
 		return OutcomeRefused
+	}
+	if current.Type.IsCollection() && needsString(options) {
+		*response, result.Barrier = wrongTypeResponse, current.Decree
+		return OutcomeUnchanged
 	}
 	response.Found, response.Verdict = current.Exists, evaluateCondition(options, current, expiresAt)
 	if 0 < options.ReturnedSizeLimit && options.ReturnedSizeLimit < len(current.Value) {
@@ -132,6 +144,13 @@ func (m *Machine) decideWrite(write *Write, options *wire.Options, current *tabl
 	}
 	if write.operation == wire.OperationExpire && !current.Exists {
 		response.Verdict = wire.VerdictFails
+	}
+	if m.needsConfirmation(write.operation, options, current) {
+		write.Entry = model.Entry{Kind: model.EntrySet, Key: write.Entry.Key, Value: current.Value}
+		if result.StoredSize, result.AddedSize = len(current.Value), len(current.Value); current.Type.IsCollection() {
+			setHeaderExpiry(&write.Entry, current.Type)
+		}
+		return OutcomeConfirmation
 	}
 	if response.Verdict != wire.VerdictHolds {
 		result.Barrier = current.Decree
@@ -146,9 +165,18 @@ func (m *Machine) decideWrite(write *Write, options *wire.Options, current *tabl
 		return OutcomeDelete
 	case write.operation == wire.OperationExpire:
 		entry.Value, entry.ExpiresAt, result.AddedSize = current.Value, expiresAt, result.AddedSize+len(current.Value)
+		if current.Type.IsCollection() {
+			setHeaderExpiry(entry, current.Type)
+		}
 		return OutcomeRewrite
 	default:
 		entry.ExpiresAt = expiresAt
 		return OutcomeSet
 	}
+}
+
+// needsConfirmation reports whether a PERSIST may find no expiry only because a write is lost, which a replay must not apply over it.
+func (m *Machine) needsConfirmation(operation wire.Operation, options *wire.Options, current *table.Version) bool {
+	return operation == wire.OperationExpire && options.Condition == wire.ConditionExpiring && options.ExpiryKind == wire.ExpiryNone &&
+		current.Exists && current.ExpiresAt == 0 && m.log.GetLossMark() != 0
 }

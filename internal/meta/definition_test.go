@@ -8,6 +8,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
@@ -37,7 +38,7 @@ func TestFirstDefinitionKeepsTheRegisteredIDs(t *testing.T) {
 		Nodes: []metastate.NodeRecord{{Address: wire.NodeAddress{Name: "b"}}, {}, {Address: wire.NodeAddress{Name: "gone"}}},
 	}
 	file := &config.Cluster{Nodes: []config.Node{{Name: "new"}, {Name: "unstarted"}, {Name: "b"}}}
-	require.Equal(t, []string{"b", "unstarted", "gone", "new"}, newDefinition(file, state, model.MinClusterVersion).NodeNames)
+	require.Equal(t, []string{"b", "unstarted", "gone", "new"}, leadership.NewDefinition(file, state, model.MinClusterVersion).NodeNames)
 }
 
 func TestBootstrapRefusesAnotherPartitionCountThanTheLeadersFile(t *testing.T) {
@@ -46,5 +47,5 @@ func TestBootstrapRefusesAnotherPartitionCountThanTheLeadersFile(t *testing.T) {
 	var refusal error
 	service.leader.Bootstrap(config.NewCluster(16), func(_ api.Bootstrap, err error) { refusal = err })
 	require.ErrorContains(t, refusal, "has 8 partitions, and this one has 16")
-	require.True(t, service.leader.command.IsEmpty())
+	require.True(t, service.leader.proposals.Next.IsEmpty())
 }

@@ -13,15 +13,18 @@ import (
 func TestWriteSetOpensWithTwoMembersDespiteTwoImpairedReplicas(t *testing.T) {
 	l, driver := newTestLeader()
 	receiveHeartbeats(l, nil, 0, 1, 2)
-	l.updateHealth(l.getSession(1), eventBlamed)
-	l.updateHealth(l.getSession(2), eventBlamed)
-	record := l.getRecord(0)
+	for _, session := range l.nodes.ListSessions()[1:] {
+		l.nodes.HandleRenewalRequest(session, &wire.Heartbeat{Sequence: 1, Health: &wire.HealthReport{Impairment: wire.ImpairmentSlowDisk}})
+		require.True(t, l.nodes.IsImpaired(session.GetNode()))
+	}
+	record := l.GetRecord(0)
 	record.Sealed = true
 	for index := range record.Copies {
 		record.Copies[index].Role = model.RoleAssembler
-		l.handleChangeRequest(l.sessions[index], wire.ChangeRequest{Kind: wire.ChangeAssembled, Ballot: 5, Since: 1})
+		l.executor.HandleChangeRequest(l.nodes.ListSessions()[index], wire.ChangeRequest{Kind: wire.ChangeAssembled, Ballot: 5, Since: 1})
 	}
-	l.now = driver.now + time.Second
-	l.planPartition(0)
-	require.Len(t, l.command.Changes[0].Record.WriteSet, 2)
+	driver.now += time.Second
+	l.ReadClock()
+	l.planning.PlanDirty()
+	require.Len(t, l.proposals.Next.Changes[0].Record.WriteSet, 2)
 }

@@ -2,288 +2,258 @@ package meta
 
 import (
 	"slices"
-	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/meta/detector"
+	"github.com/pinecrest-freight/salvor/internal/meta/archiveread"
+	"github.com/pinecrest-freight/salvor/internal/meta/assignment"
+	"github.com/pinecrest-freight/salvor/internal/meta/bootstrap"
+	"github.com/pinecrest-freight/salvor/internal/meta/clustertime"
+	"github.com/pinecrest-freight/salvor/internal/meta/commit"
+	"github.com/pinecrest-freight/salvor/internal/meta/definition"
+	"github.com/pinecrest-freight/salvor/internal/meta/diagnosis"
+	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
+	"github.com/pinecrest-freight/salvor/internal/meta/liveness"
+	"github.com/pinecrest-freight/salvor/internal/meta/lossapproval"
+	"github.com/pinecrest-freight/salvor/internal/meta/maintenance"
+	"github.com/pinecrest-freight/salvor/internal/meta/markholders"
+	"github.com/pinecrest-freight/salvor/internal/meta/markproof"
+	"github.com/pinecrest-freight/salvor/internal/meta/members"
+	"github.com/pinecrest-freight/salvor/internal/meta/operation"
+	"github.com/pinecrest-freight/salvor/internal/meta/partitions"
 	"github.com/pinecrest-freight/salvor/internal/meta/planner"
-	"github.com/pinecrest-freight/salvor/internal/meta/report"
+	"github.com/pinecrest-freight/salvor/internal/meta/planning"
+	"github.com/pinecrest-freight/salvor/internal/meta/proposal"
+	"github.com/pinecrest-freight/salvor/internal/meta/reconfiguration"
+	"github.com/pinecrest-freight/salvor/internal/meta/registration"
+	"github.com/pinecrest-freight/salvor/internal/meta/rereplication"
+	"github.com/pinecrest-freight/salvor/internal/meta/restore"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/meta/status"
+	"github.com/pinecrest-freight/salvor/internal/meta/tasks"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-const (
-	// settleTimeout is how long a new leader waits to hear from every node before it decides anything, so
-	// that a reachable node can reveal a rollback first.
-	settleTimeout = 300 * time.Millisecond
-	// maxProposalCount bounds the Raft entries in flight. Work that arrives meanwhile shares the next one.
-	maxProposalCount = 2
-	// maxAwaitedEntryCount is the number of further entries that may await their holders.
-	maxAwaitedEntryCount = 2
-	// maxBacklogProposalCount replaces both while there is work for a full entry, which gains nothing by waiting.
-	maxBacklogProposalCount = 16
-	// maxPlanCount bounds the partitions that one flush plans, so that heartbeats never wait long.
-	maxPlanCount = 4096
-	// maxChangeCount is the size of a full entry.
-	maxChangeCount = 2048
-)
-
-// Leader is the volatile state of one leadership. Everything in it can be lost: nodes repeat their requests,
-// and a decision takes effect only once it is in the record.
+// Leader dispatches the events of one leadership to its components, which own the volatile state. All of that can be lost: nodes
+// repeat their requests, and a decision takes effect only once it is in the record.
 type Leader struct {
 	*Service
-	report.Reporter
-	term, stamp uint64
-	// now is the time of the current event.
-	now, startedAt, tickedAt time.Duration
-	// settled is set once the leader may decide. halted is set when it has evidence of a rollback.
-	settled, halted bool
-	bootstrapped    bool
+	*leadership.View
 
-	sessions   []*session
-	partitions []partitionState
-	// dirty lists the partitions to plan at the next flush, and timers those to plan later.
-	dirty  []model.PartitionID
-	timers timerQueue
-	// advancingCount counts the partitions in an advancing phase.
-	advancingCount int
-	archiveReads   archiveReadState
-	massRecovery   massRecoveryState
-	// stateCounts counts the partitions by their counted state. Only the states other than dead are exact.
-	stateCounts [wire.StateHealthy + 1]int
-	// anyLostBlocksUntil bounds every partition's LostBlocksUntil, which spares the status a scan.
-	anyLostBlocksUntil time.Duration
-	// stopped holds the partitions whose records have an unapproved contradiction.
-	stopped map[model.PartitionID]struct{}
-	// command is the next Raft entry, and proposals holds those in flight.
-	command   metastate.Command
-	proposals []*metastate.Command
-	// appliedCount counts the proposals that have been applied.
-	appliedCount int
-	planner      planner.Planner
-	// outgoing lists the sessions that have something to send.
-	outgoing []*session
+	// These components answer operators.
+	*bootstrap.Bootstrapper
+	*status.Collector
+	*diagnosis.Surveyor
+	*lossapproval.Approver
+	*tasks.Poller
+	*maintenance.Handler
+	*restore.ArchiveRestorer
+	*restore.MetadataRestorer
 
-	// connections holds each node's newest connection, whether or not its run is registered.
-	connections map[string]uint64
-	// diskChecks holds, by name, the last comparison with a disk that has revisions outside the lineage.
-	diskChecks map[string]*diskCheck
-	// messageTimes holds the time of each node's last message, by name, whether or not its run is registered.
-	messageTimes map[string]time.Duration
-	// metadataRebuild is nil unless `salvor meta rebuild` is running.
-	metadataRebuild *metadataRebuild
-
-	commits    commitState
-	definition definitionState
-	renewals   renewalState
-	time       timeState
-	operations operationState
-	rebuild    rebuildState
-	handoffs   handoffState
-	marks      markEvidence
-	detector   detector.Detector
-	failures   FailureCounts
-	// progress holds the committed points to save at nextProgressAt.
-	progress       []wire.Progress
-	nextProgressAt time.Duration
-	// nextTableVerificationAt is when the leader repeats its wire.VerifyTables.
-	nextTableVerificationAt time.Duration
-	// retiredBytesCopied is the bytes copied by runs that have ended.
-	retiredBytesCopied int64
+	proposals     *proposal.Queue
+	nodes         *liveness.Tracker
+	outbox        *assignment.Outbox
+	partitions    *partitions.Table
+	operations    *operation.Runner
+	clock         *clustertime.Keeper
+	members       *members.Monitor
+	definitions   *definition.Editor
+	commits       *commit.Pipeline
+	marks         *markholders.Tracker
+	scheduler     *rereplication.Scheduler
+	planner       *planner.Planner
+	archiveReader *archiveread.Coordinator
+	executor      *reconfiguration.Executor
+	registrar     *registration.Registrar
+	prover        *markproof.Prover
+	planning      *planning.Loop
 }
 
 func newLeader(service *Service, term, stamp uint64) *Leader {
-	now := service.driver.Now()
-	l := &Leader{Service: service, Reporter: report.NewReporter(service), term: term, stamp: stamp, now: now, startedAt: now, tickedAt: now}
-	l.halted, l.bootstrapped = service.state.Rollback != "", len(service.state.Partitions) > 0
-	l.connections, l.planner = make(map[string]uint64), l.newPlanner()
-	l.messageTimes = make(map[string]time.Duration)
-	l.diskChecks = make(map[string]*diskCheck)
+	view := leadership.NewView(service.member, term, stamp)
+	l := &Leader{Service: service, View: view}
+	l.proposals = proposal.NewQueue(view)
+	l.nodes = liveness.NewTracker(view, l.proposals, l)
+	l.outbox = assignment.NewOutbox(view, l.Publisher, l.nodes)
+	l.partitions = partitions.NewTable(view, l.proposals, l.nodes, &service.MassRecoveryCount)
+	l.operations = operation.NewRunner(view, l.proposals, l.nodes)
+	l.clock = clustertime.NewKeeper(view, l.proposals, l.nodes, l.outbox)
+	l.members = members.NewMonitor(view, l.Registry)
+	l.definitions = definition.NewEditor(view, l.proposals, l.nodes, l.outbox, l.partitions)
+	l.commits = commit.NewPipeline(view, l.proposals, l.nodes, l.outbox, l.partitions, l.definitions, service, &service.tail)
+	l.marks = l.newMarkTracker()
+	l.scheduler = rereplication.NewScheduler(view, l.nodes, l.partitions, l.outbox, func(next *model.Record) { l.executor.ProposeRecord(next, nil) })
+	l.planner = l.newPlanner()
+	l.archiveReader = archiveread.NewCoordinator(view, l.nodes, l.partitions, l.operations, l.clock, l.scheduler)
+	l.executor = reconfiguration.NewExecutor(
+		view, l.proposals, l.nodes, l.outbox, l.partitions, l.clock, l.marks, l.scheduler, l.planner, l.archiveReader,
+	)
+	l.Bootstrapper = bootstrap.NewBootstrapper(view, l.Registry, l.proposals, l.nodes, l.partitions, l.operations, l.definitions, l.executor)
+	l.registrar = registration.NewRegistrar(
+		view, l.proposals, l.nodes, l.outbox, l.partitions, l.operations, l.definitions, l.commits, l.marks, l.scheduler, l.Bootstrapper,
+	)
+	l.Collector = status.NewCollector(
+		view, l.Registry, l.Publisher, l.nodes, l.partitions, l.clock, l.members, l.commits, l.marks, l.scheduler, l.executor,
+		l.Bootstrapper, l.registrar,
+	)
+	l.Surveyor = diagnosis.NewSurveyor(
+		view, l.samples, l.nodes, l.partitions, l.operations, l.clock, l.members, l.commits, l.marks, l.archiveReader, l.Collector,
+	)
+	l.Approver = lossapproval.NewApprover(
+		view, l.nodes, l.partitions, l.operations, l.commits, l.planner, l.archiveReader, l.executor, l.Collector, l.Surveyor,
+	)
+	l.prover = markproof.NewProver(view, l.nodes, l.partitions, l.commits, l.planner, l.executor, l.Surveyor)
+	l.planning = planning.NewLoop(view, l.Publisher, l.partitions, l.scheduler, l.planner, l.executor, l.Approver, l.prover)
+	l.Poller = tasks.NewPoller(view, l.nodes, l.partitions, l.operations, l.Surveyor)
+	l.Handler = maintenance.NewHandler(
+		view, l.Registry, l.proposals, l.nodes, l.partitions, l.operations, l.members, l.definitions, l.commits, l.scheduler, l.planner,
+		l.Collector, l.marks,
+	)
+	l.ArchiveRestorer = restore.NewArchiveRestorer(view, l.proposals, l.nodes, l.partitions, l.operations, l.clock, l.definitions)
+	l.MetadataRestorer = restore.NewMetadataRestorer(view, l.Registry, l.proposals, l.nodes, l.partitions, l.operations, l.commits)
+
 	l.proposeFirstEntry()
-	l.startCommits()
-	l.startDefinition()
-	l.startClusterTime()
-	for node := range max(len(service.cluster.NodeNames), len(service.state.Nodes)) {
-		l.getSession(model.NodeID(node))
+	l.commits.StartCommits()
+	l.definitions.StartDefinition()
+	l.clock.HandleTimeCommitted()
+	for node := range max(len(l.GetDefinition().NodeNames), len(l.State.Nodes)) {
+		l.nodes.GetSession(model.NodeID(node))
 	}
-	for _, partition := range service.state.Partitions {
+	for _, partition := range l.State.Partitions {
 		l.handleRecordChanged(partition.Record)
 	}
 	return l
 }
 
-func (l *Leader) getRecord(partition model.PartitionID) *model.Record {
-	return l.state.Partitions[partition].Record
-}
-
-func (l *Leader) markDirty(partition model.PartitionID) {
-	if state := &l.partitions[partition]; !state.dirty {
-		state.dirty, l.dirty = true, append(l.dirty, partition)
-	}
-}
-
-// schedulePlan has partition planned again by deadline, unless that has passed.
-func (l *Leader) schedulePlan(partition model.PartitionID, deadline time.Duration) {
-	if state := &l.partitions[partition]; deadline > l.now && (state.wakeAt == 0 || deadline < state.wakeAt) {
-		state.wakeAt = deadline
-		l.timers.addTimer(deadline, partition)
-	}
-}
-
 // handleApplied follows a command that the state has just executed.
 func (l *Leader) handleApplied(command *metastate.Command) {
-	l.appliedCount++
-	l.now = l.driver.Now()
+	l.ReadClock()
 	if command.Definition != nil {
-		l.handleDefinitionChanged()
+		l.definitions.HandleDefinitionChanged()
 	}
 	for index := range command.Registrations {
-		l.finishRegistration(&command.Registrations[index])
+		l.registrar.FinishRegistration(&command.Registrations[index])
 	}
 	for _, node := range slices.Concat(command.Decommissions, command.Recommissions) {
-		l.scheduleBalancing()
-		l.markNodeDirty(l.getSession(node))
+		l.scheduler.ScheduleBalancing()
+		l.partitions.MarkNodeDirty(l.nodes.GetSession(node))
 	}
 	for _, address := range command.Drains {
-		l.markNodeDirty(l.getSession(address.Node))
+		l.partitions.MarkNodeDirty(l.nodes.GetSession(address.Node))
+		l.marks.HandleHolderChange(l.Now(), address.Node, l.IsSettled())
 	}
-	l.handleHoldersChanged(command.Holders)
+	l.marks.HandleApplied(command.Holders)
 	if command.Time != 0 {
-		l.handleTimeCommitted()
+		l.clock.HandleTimeCommitted()
 	}
 	if command.Policy != nil {
-		l.handlePolicyChanged()
+		l.scheduler.HandlePolicyChanged()
 	}
 	for _, change := range command.Changes {
-		l.handleRecordChanged(l.getRecord(change.Record.Partition))
+		l.handleRecordChanged(l.GetRecord(change.Record.Partition))
 	}
 	for _, change := range command.Limits {
-		l.handleLimitChanged(change.Partition)
+		l.executor.HandleLimitChanged(change.Partition)
 	}
 }
 
-// handleRecordChanged starts a new epoch: evidence of the old one is void.
 func (l *Leader) handleRecordChanged(record *model.Record) {
-	if int(record.Partition) == len(l.partitions) {
-		l.partitions = append(l.partitions, partitionState{})
+	if int(record.Partition) == l.partitions.GetCount() {
+		l.scheduler.AddPartition()
 	}
-	state := &l.partitions[record.Partition]
-	state.proposed, state.Round, state.ChangedAt = false, nil, l.now
-	state.wakeAt = 0 // The planning of the new epoch sets its own timers.
-	l.finishCopyRemovals(record)
-	if !record.Sealed {
-		state.Handoff = planner.Handoff{}
-	}
-	state.Stages.NoteRecord(record, l.now)
-	l.trackStopped(record)
-	l.countState(record.Partition)
-	l.scheduleBalancing()
-	if !record.Sealed && state.Phase.IsAdvancing() && l.isRecoveringMany() {
-		l.schedulePlan(record.Partition, l.now+openedPlanDelay)
-	} else {
-		l.markDirty(record.Partition)
-	}
+	l.executor.FinishCopyRemovals(record)
+	l.partitions.StartEpoch(record)
+	l.scheduler.ScheduleBalancing()
 	for _, holder := range record.Copies {
-		session := l.getSession(holder.Node)
-		session.addPartition(record.Partition)
-		l.scheduleRecord(session, record.Partition)
+		session := l.nodes.GetSession(holder.Node)
+		session.AddPartition(record.Partition)
+		l.outbox.ScheduleRecord(session, record.Partition)
 	}
 }
 
 func (l *Leader) tick() {
-	l.now = l.driver.Now()
-	l.expireSessions()
-	l.tickedAt = l.now
-	l.updateImpairments()
-	l.updateDemand()
-	l.expireFormerPeriods()
-	l.maintainRoster()
-	l.tickRetainedState()
-	for deadline, partition := range l.timers.takeExpired(l.now) {
-		if state := &l.partitions[partition]; state.wakeAt == deadline {
-			state.wakeAt = 0
-			l.markDirty(partition)
-		}
-	}
-	l.tickHandoffs()
-	l.tickTableVerification()
-	l.tickSealedEnds()
-	l.stopRefutedPartitions()
-	if l.now >= l.nextProgressAt && !l.halted {
-		l.command.Progress, l.progress = append(l.command.Progress, l.progress...), nil
-		l.nextProgressAt = l.now + l.cluster.Settings.ProgressInterval/5
-		l.tickSilences()
+	l.ReadClock()
+	l.nodes.ExpireSessions()
+	l.nodes.UpdateImpairments(l.partitions.IsRecoveringMany(), l.scheduler.GetThroughput)
+	l.scheduler.UpdateDemand()
+	l.definitions.ExpireFormerPeriods()
+	l.commits.MaintainRoster()
+	l.definitions.TickRetainedState()
+	l.partitions.ExpireTimers()
+	l.executor.TickHandoffs()
+	l.TickTableVerification()
+	l.prover.TickSurveys()
+	l.archiveReader.TickSealedEnds()
+	l.marks.StopRefutedPartitions(l.executor.StopRefutedPartitions)
+	l.executor.ResumeProvenPartitions()
+	if l.partitions.MaybeSaveProgress() {
+		l.nodes.TickSilences(l.clock.ToWallTime)
 	}
 }
 
 func (l *Leader) flush() {
-	l.now = l.driver.Now()
-	l.advanceCommits()
-	if !l.settled && l.hasSupportedDefinition() && l.hasBallotBase() {
-		l.settled = l.bootstrapped && l.now-l.startedAt >= settleTimeout && l.registerRestartedNodes() ||
-			!slices.ContainsFunc(l.sessions, func(s *session) bool { return !s.isLive() })
-		l.advanceCommits()
+	l.ReadClock()
+	l.commits.AdvanceCommits()
+	if !l.IsSettled() && l.HasSupportedDefinition() && l.HasBallotBase() {
+		if l.IsBootstrapped() && l.Now()-l.StartedAt >= leadership.SettleTimeout && l.registrar.RegisterRestartedNodes() ||
+			!slices.ContainsFunc(l.nodes.ListSessions(), func(s *liveness.Session) bool { return !s.IsLive() }) {
+			l.MarkSettled()
+		}
+		l.commits.AdvanceCommits()
 	}
 	// Planning does not wait for the entries in flight, so fences and their answers overlap them.
-	if l.settled && !l.halted && len(l.command.Changes) < maxChangeCount {
-		l.planDirty()
-		l.planBalance()
-		if l.admitCopies() {
-			l.planDirty()
+	if l.IsSettled() && !l.IsHalted() && len(l.proposals.Next.Changes) < proposal.MaxChangeCount {
+		if !l.IsBootstrapped() {
+			l.CreatePartitions()
+		}
+		l.planning.PlanDirty()
+		l.scheduler.PlanBalance()
+		if l.scheduler.AdmitCopies() {
+			l.planning.PlanDirty()
 		}
 	}
-	l.advanceClusterTime()
-	hasCapacity := len(l.proposals) < maxProposalCount+min(len(l.commits.pending), maxAwaitedEntryCount)
-	if hasCapacity || len(l.command.Changes) >= maxChangeCount && len(l.proposals) < maxBacklogProposalCount {
-		l.proposeCommand()
-	}
-	l.advanceOperations()
-	l.startRenewals()
-	withheld := l.outgoing[:0]
-	for _, session := range l.outgoing {
-		if l.mayAssign(session) {
-			l.flushSession(session)
-		} else {
-			withheld = append(withheld, session)
-		}
-	}
-	l.outgoing = withheld
+	l.clock.AdvanceClusterTime()
+	l.commits.MaybeProposeCommand()
+	l.operations.AdvanceOperations()
+	l.nodes.StartRenewals()
+	l.outbox.Flush(l.commits.MayAssign, l.completeAssignment)
 }
 
-func (l *Leader) planDirty() {
-	if !l.bootstrapped {
-		l.createPartitions()
-	}
-	l.updateMassRecovery()
-	count := min(len(l.dirty), maxPlanCount)
-	batch := l.dirty[:count]
-	if count > 0 && l.isRecoveringMany() {
-		batch = l.planInParallel(batch)
-		l.updateMassRecovery()
-	}
-	for _, partition := range batch {
-		l.partitions[partition].dirty = false
-		l.planPartition(partition)
-		l.updateMassRecovery()
-		if l.hasNewRoute(partition) {
-			l.routes.markChanged(partition)
-		}
-		l.countState(partition)
-	}
-	l.dirty = l.dirty[count:]
+func (l *Leader) completeAssignment(node model.NodeID, assignment *wire.Assignment) {
+	assignment.Nonce, assignment.Budget = l.registrar.GetNonce(node), l.scheduler.GetBudget(node)
+	assignment.Health, assignment.FullNodes = l.nodes.GetHealthCheck(node), l.nodes.ListFullNodes()
+	assignment.Marks, assignment.Time = l.marks.TakeAssignment(node), l.clock.GetTimeAssignment(node)
+	assignment.IsMassRecovery = l.partitions.IsRecoveringMany()
+	l.clock.NoteSentRenewal(node, assignment.Renewal)
+	l.commits.MarkUnconfirmed(assignment)
 }
 
-func (l *Leader) proposeCommand() {
-	if l.command.IsEmpty() {
-		return
+// proposeFirstEntry has the ballot base of a new leader stored.
+func (l *Leader) proposeFirstEntry() {
+	if !l.HasBallotBase() && !l.IsHalted() {
+		l.proposals.Next.Start = &model.LeadershipStart{Kind: model.LeadershipElection}
 	}
-	l.addConfirmationFields()
-	command := l.command
-	command.Stamp, l.command, l.proposals = l.stamp, metastate.Command{}, append(l.proposals, &command)
-	l.driver.Propose(l.term, command.Encode)
 }
 
-// listPendingCommands returns the entries in flight and the next one, in order.
-func (l *Leader) listPendingCommands() []*metastate.Command {
-	return append(slices.Clip(l.proposals), &l.command)
+// mayRecover reports whether a dead partition may be recovered now.
+func (l *Leader) mayRecover(partition model.PartitionID) bool {
+	return l.GetDefinition().Recovery != config.RecoveryManual || l.operations.PermitsRecovery(partition)
+}
+
+// newPlanner returns the planner that reads l.
+func (l *Leader) newPlanner() *planner.Planner {
+	return &planner.Planner{Cluster: planner.Cluster{
+		Clock: l.Driver, GetCorrectedWallTime: l.clock.GetCorrectedWallTime, State: l.State, StartedAt: l.StartedAt, GetBallotBase: l.GetBallotBase,
+		IsImpaired: l.nodes.IsImpaired, IsCutOff: l.nodes.IsCutOff, CanStoreEntries: l.nodes.CanStoreEntries, MayBePrimary: l.nodes.MayBePrimary,
+		LacksCopy: l.scheduler.LacksCopy, IsNewCopy: l.scheduler.IsNewCopy, ListUnheardHolders: l.marks.ListUnheardHolders,
+		MayMissMark: l.marks.MayMissMark, IsMarkReached: l.marks.IsReached, FindMarkFenceTime: l.marks.FindFenceTime,
+		MayRecover: l.mayRecover, IsRecoveringMany: l.partitions.IsRecoveringMany,
+		MayBeBackup: l.nodes.MayBeBackup, AwaitsAdmission: l.scheduler.AwaitsAdmission, IsDraining: l.nodes.IsDraining, FindRunFailure: l.nodes.FindRunFailure,
+		DescribeImpairment: l.nodes.DescribeVerdict,
+		IsLive:             func(node model.NodeID) bool { return l.nodes.GetSession(node).IsLive() },
+		HasLocalError:      func(node model.NodeID) bool { return l.nodes.GetSession(node).GetStats().LocalError != "" },
+		HoldsRole:          func(grant model.Copy) bool { return l.nodes.HoldsRole(&grant) },
+		GetRecentDelay:     l.nodes.GetRecentDelay,
+		GetLease:           l.nodes.GetLease,
+	}}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
@@ -19,8 +20,8 @@ const testRun model.RunID = 7
 
 var testNames = []string{"n0", "n1", "n2"}
 
-func getTestConnection(node model.NodeID) Connection {
-	return Connection{ID: uint64(node) + 1, Name: testNames[node]}
+func getTestConnection(node model.NodeID) leadership.Connection {
+	return leadership.Connection{ID: uint64(node) + 1, Name: testNames[node]}
 }
 
 // testDriver records a leader's output. It commits no proposal.
@@ -28,10 +29,12 @@ type testDriver struct {
 	now                                     time.Duration
 	proposalCount, renewalCount, fenceCount int
 	confirmations                           []func(bool)
+	lastChunkCount                          int
 }
 
 func (d *testDriver) Now() time.Duration { return d.now }
 func (d *testDriver) RunParallel(count int, work func(int)) {
+	d.lastChunkCount = count
 	var running sync.WaitGroup
 	for index := range count {
 		running.Go(func() { work(index) })
@@ -61,18 +64,18 @@ func (d *testDriver) SendNode(_ uint64, message wire.Message) {
 func newTestLeader() (*Leader, *testDriver) {
 	driver := &testDriver{now: time.Minute}
 	service := NewService(driver, &config.Cluster{Partitions: 1, Settings: config.DefaultSettings()}, slog.New(slog.DiscardHandler))
-	applyNext(service.state, metastate.Command{
+	applyNext(service.member.State, metastate.Command{
 		Definition: &model.Definition{Version: model.MinClusterVersion, Partitions: 1, Settings: config.DefaultSettings(), NodeNames: testNames},
 	})
 	record := model.Record{Epoch: 1, Ballot: 5, Seals: []model.Seal{{}}}
 	for node, role := range []model.Role{model.RolePrimary, model.RoleBackup, model.RoleLearner} {
-		applyNext(service.state, metastate.Command{
+		applyNext(service.member.State, metastate.Command{
 			Registrations: []wire.Register{{Address: wire.NodeAddress{Node: model.NodeID(node), Run: testRun}}},
 		})
 		record.Copies = append(record.Copies, model.Copy{Node: model.NodeID(node), Role: role, Run: testRun, Generation: 1, Since: 1})
 	}
 	metastate.SetWriteSet(&record)
-	storeRecord(service.state, record)
+	storeRecord(service.member.State, record)
 	service.BecomeLeader(2, 0)
 	return service.leader, driver
 }
@@ -91,7 +94,7 @@ func TestNewLeaderDecidesNothingUntilEveryNodeCanHaveAnswered(t *testing.T) {
 	l, driver := newTestLeader()
 	receiveHeartbeats(l, roleLossReport, 0, 1)
 	require.Zero(t, driver.fenceCount)
-	driver.now += settleTimeout
+	driver.now += leadership.SettleTimeout
 	l.Flush()
 	require.Equal(t, 2, driver.fenceCount)
 }
@@ -99,7 +102,7 @@ func TestNewLeaderDecidesNothingUntilEveryNodeCanHaveAnswered(t *testing.T) {
 func TestBallotIsAboveThoseOfEarlierTerms(t *testing.T) {
 	l, _ := newTestLeader()
 	receiveHeartbeats(l, roleLossReport, 0, 1, 2)
-	require.Greater(t, l.partitions[0].Round.Ballot, model.Ballot(2*model.BallotsPerLeadership))
+	require.Greater(t, l.partitions.GetEntry(0).Round.Ballot, model.Ballot(2*model.BallotsPerLeadership))
 }
 
 func TestEvidenceNeedsTheFenceOfItsRound(t *testing.T) {
@@ -113,9 +116,9 @@ func TestEvidenceNeedsTheFenceOfItsRound(t *testing.T) {
 		l.Tick()
 		l.Flush()
 	}
-	receiveEvidence(l.partitions[0].Round.Ballot - 1)
+	receiveEvidence(l.partitions.GetEntry(0).Round.Ballot - 1)
 	require.Zero(t, driver.proposalCount)
-	receiveEvidence(l.partitions[0].Round.Ballot)
+	receiveEvidence(l.partitions.GetEntry(0).Round.Ballot)
 	require.Equal(t, 1, driver.proposalCount)
 }
 
@@ -143,23 +146,23 @@ func TestRenewalNeedsAConfirmedLeadership(t *testing.T) {
 
 func TestNewLeaderWaitsOutEachHolderWithDrift(t *testing.T) {
 	l, driver := newTestLeader()
-	settings := l.cluster.Settings
+	settings := l.GetDefinition().Settings
 	for holder, period := range map[model.LeaseHolder]time.Duration{
 		{Member: model.Member{Generation: 1}, Run: testRun}:                 settings.Lease,
 		{Member: model.Member{Generation: 1}, Run: testRun, Unfenced: true}: settings.IsolationTimeout,
 		{Member: model.Member{Generation: 0}, Run: testRun - 1}:             settings.Lease, // Its machine was replaced.
 	} {
-		require.Equal(t, driver.now+period*102/100, l.planner.GetServiceEnd(new(l.getView(l.getRecord(0))), holder), "%+v", holder)
+		require.Equal(t, driver.now+period*102/100, l.planner.GetServiceEnd(new(l.executor.GetPlannerView(l.GetRecord(0))), holder), "%+v", holder)
 	}
 }
 
 func TestReplacedReaderJoinsEarlierLeaseHolders(t *testing.T) {
 	l, _ := newTestLeader()
-	earlier, record := model.LeaseHolder{Member: model.Member{Node: 1}, Run: 3}, l.getRecord(0)
+	earlier, record := model.LeaseHolder{Member: model.Member{Node: 1}, Run: 3}, l.GetRecord(0)
 	record.Sealed, record.Copies[0].Role, record.LeaseHolders = true, model.RoleReader, []model.LeaseHolder{earlier}
 	next := metastate.NewEpoch(record)
 	next.Copies[0].Role = model.RoleAssembler
-	l.proposeRecord(next, nil)
+	l.executor.ProposeRecord(next, nil)
 	require.Equal(t, []model.LeaseHolder{earlier, {Member: model.Member{Generation: 1}, Run: testRun}}, next.LeaseHolders)
 }
 

@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/meta/bootstrap"
+	"github.com/pinecrest-freight/salvor/internal/meta/diagnosis"
+	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
@@ -26,7 +29,7 @@ type Provisional struct {
 
 // provisionalDriver is the Driver of a Leader that handles no event.
 type provisionalDriver struct {
-	Driver
+	leadership.Driver
 	wallTime int64
 }
 
@@ -36,7 +39,7 @@ func (d provisionalDriver) GetWallTime() int64 { return d.wallTime }
 // CaptureView captures the state. The result may run concurrently with later calls. It applies the commands that replay
 // supplies, and encodes the state with no history except that of partition, which may be nil.
 func (s *Service) CaptureView(partition *model.PartitionID, replay func(uint64, func(model.Revision, []byte) error) error) func() ([]byte, error) {
-	captured := s.state.Clone()
+	captured := s.member.State.Clone()
 	encodeBriefly := func(state *metastate.State) []byte {
 		for index := range state.Partitions {
 			if partition == nil || index != int(*partition) {
@@ -74,14 +77,14 @@ func DecodeView(data []byte) (*metastate.State, error) {
 // NewProvisional takes ownership of the members' states and of the nodes' views. wallTime is in Unix nanoseconds.
 func NewProvisional(file *config.Cluster, states []*metastate.State, views []*wire.NodeView, wallTime int64) (*Provisional, error) {
 	service := NewService(provisionalDriver{wallTime: wallTime}, file, slog.New(slog.DiscardHandler))
-	service.state = mergeViews(file, states, views)
-	if err := service.loadDefinition(); err != nil {
+	service.member.State = mergeViews(file, states, views)
+	if err := service.member.LoadDefinition(); err != nil {
 		return nil, err
 	}
-	state, viewsByNode := service.state, make(map[model.NodeID]*wire.NodeView)
+	state, viewsByNode := service.member.State, make(map[model.NodeID]*wire.NodeView)
 	p := &Provisional{evidence: make([][]model.Evidence, len(state.Partitions))}
 	for _, view := range views {
-		node, isKnown := service.nodeIDs[view.Dump.Address.Name]
+		node, isKnown := service.member.FindNodeID(view.Dump.Address.Name)
 		if !isKnown || !isOfOrigin(view, state.Definition) {
 			continue
 		}
@@ -108,17 +111,12 @@ func NewProvisional(file *config.Cluster, states []*metastate.State, views []*wi
 		}
 	}
 	p.leader = newLeader(service, 0, 0)
-	for _, session := range p.leader.sessions {
-		session.health = healthDown
-		if view := viewsByNode[session.node]; view != nil {
-			session.health, session.stats = healthUp, view.Stats
-		}
-	}
-	p.leader.presumeMarkVerdicts(viewsByNode)
+	p.leader.nodes.LoadViews(viewsByNode)
+	p.leader.marks.PresumeVerdicts(viewsByNode)
 	for index, evidence := range p.evidence {
-		p.leader.countState(model.PartitionID(index))
+		p.leader.partitions.CountState(model.PartitionID(index))
 		if slices.ContainsFunc(evidence, func(item model.Evidence) bool { return len(item.LostBlocks) > 0 }) {
-			p.leader.partitions[index].LostBlocksUntil, p.leader.anyLostBlocksUntil = math.MaxInt64, math.MaxInt64
+			p.leader.partitions.SetLostBlocksExpiry(model.PartitionID(index), math.MaxInt64)
 		}
 	}
 	return p, p.leader.CheckPartitionCount(file.Partitions)
@@ -157,7 +155,7 @@ func mergeViews(file *config.Cluster, states []*metastate.State, views []*wire.N
 		}
 	}
 	if state.Definition == nil {
-		state.Definition = newImplicitDefinition(file, state)
+		state.Definition = leadership.NewImplicitDefinition(file, state)
 	}
 	for index, node := range file.Nodes {
 		if id, found := state.Definition.FindNode(node.Name); found && state.GetNode(id).Address.Name == "" {
@@ -185,7 +183,7 @@ func presumeFirstPlacement(s *metastate.State) {
 	if !slices.ContainsFunc(s.Partitions, func(partition metastate.Partition) bool { return isPresumed(partition.Record) }) {
 		return
 	}
-	for id, nodes := range placePartitions(s) {
+	for id, nodes := range bootstrap.PlacePartitions(s) {
 		if record := s.Partitions[id].Record; isPresumed(record) {
 			for _, node := range nodes {
 				record.Copies = append(record.Copies, model.Copy{Node: node, Role: model.RoleBackup, Generation: s.GetNode(node).Generation})
@@ -210,7 +208,7 @@ func mergeRecords(s *metastate.State, records []*model.Record) {
 }
 
 // GetStatus is Leader.GetStatus without the members, of which only the caller knows.
-func (p *Provisional) GetStatus() api.Status { return p.leader.getStatusWithoutMembers() }
+func (p *Provisional) GetStatus() api.Status { return p.leader.GetStatusWithoutMembers() }
 
 // ListPartitions is Leader.ListPartitions.
 func (p *Provisional) ListPartitions() api.PartitionList { return p.leader.ListPartitions() }
@@ -223,10 +221,10 @@ func (p *Provisional) GetHistory(partition model.PartitionID) api.History {
 // Diagnose is Leader.Diagnose.
 func (p *Provisional) Diagnose(partition *model.PartitionID) api.Diagnosis {
 	l := p.leader
-	diagnosis := api.Diagnosis{Partitions: []api.PartitionDiagnosis{}, LocalErrors: l.listLocalErrors(), Unresponsive: append([]string{}, p.incompleteNodes...)}
-	for _, id := range l.listDiagnosedPartitions(partition) {
-		stored := &l.state.Partitions[id]
-		described := l.describeFinding(&finding{stored.Record, l.evaluateEvidence(stored.Record, stored.Committed, p.evidence[id])})
+	result := api.Diagnosis{Partitions: []api.PartitionDiagnosis{}, LocalErrors: l.nodes.ListLocalErrors(), Unresponsive: append([]string{}, p.incompleteNodes...)}
+	for _, id := range l.ListDiagnosedPartitions(partition) {
+		stored := &l.State.Partitions[id]
+		described := l.DescribeEvaluation(&diagnosis.Evaluation{Record: stored.Record, Decision: l.EvaluateEvidence(stored.Record, stored.Committed, p.evidence[id])})
 		described.DropHistory = l.GetDropHistory(id, 0)
 		if isPresumed(stored.Record) {
 			described.Reason = "no running member or node has a record of the partition, so its first placement is presumed"
@@ -234,7 +232,7 @@ func (p *Provisional) Diagnose(partition *model.PartitionID) api.Diagnosis {
 		if described.Loss != nil {
 			described.Loss.Token = ""
 		}
-		diagnosis.Partitions = append(diagnosis.Partitions, described)
+		result.Partitions = append(result.Partitions, described)
 	}
-	return diagnosis
+	return result
 }

@@ -13,16 +13,16 @@ import (
 func TestUpgradeIsRefusedWhileAPartitionIsUnproven(t *testing.T) {
 	l, _ := newTestLeader()
 	for node := range testNames {
-		l.state.Nodes[node].Software.Max = model.ConfirmedLogVersion
+		l.State.Nodes[node].Software.Max = model.ConfirmedLogVersion
 	}
 	receiveHeartbeats(l, nil, 0, 1, 2)
 	var refusal error
-	l.getRecord(0).Rebuilt = true
+	l.GetRecord(0).Rebuilt = true
 	l.FinalizeUpgrade(func(_ api.Upgrade, err error) { refusal = err })
 	require.ErrorContains(t, refusal, "has not recovered since `salvor meta rebuild`")
-	require.Nil(t, l.command.Definition)
+	require.Nil(t, l.proposals.Next.Definition)
 
-	l.getRecord(0).Rebuilt = false
+	l.GetRecord(0).Rebuilt = false
 	l.FinalizeUpgrade(func(_ api.Upgrade, err error) { require.NoError(t, err) })
-	require.Equal(t, model.ConfirmedLogVersion, l.definition.newest.Version)
+	require.Equal(t, model.ConfirmedLogVersion, l.definitions.GetNewest().Version)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
@@ -39,7 +40,7 @@ func restoreTestLeader(t *testing.T, filePrefix string) (*Leader, *routeRecorder
 	original, _ := newTestLeader()
 	file := &config.Cluster{Partitions: 1, Settings: config.DefaultSettings()}
 	for index, name := range testNames {
-		address := &original.state.Nodes[index].Address
+		address := &original.State.Nodes[index].Address
 		address.Name, address.Address = name, "stored-"+name
 		file.Nodes = append(file.Nodes, config.Node{Name: name, Address: filePrefix + name})
 	}
@@ -54,12 +55,12 @@ func restoreTestLeader(t *testing.T, filePrefix string) (*Leader, *routeRecorder
 
 func TestCloneHandsOutNoAddressOfTheOriginal(t *testing.T) {
 	l, recorder := restoreTestLeader(t, "clone-")
-	recorder.now += settleTimeout
+	recorder.now += leadership.SettleTimeout
 	l.Flush()
 	require.Empty(t, recorder.addresses)
 
 	address := wire.NodeAddress{Name: "n0", Address: "clone-n0", Run: testRun + 1}
-	applyNext(l.state, metastate.Command{Registrations: []wire.Register{{Address: address, LastRun: testRun}}})
+	applyNext(l.State, metastate.Command{Registrations: []wire.Register{{Address: address, LastRun: testRun}}})
 	l.HandleNodeMessage(getTestConnection(0), &wire.Heartbeat{Run: address.Run, Resume: true})
 	l.Flush()
 	recorder.PublishRoutes(l.GetRoutes())
@@ -75,7 +76,7 @@ func TestHeartbeatConfirmsAddressesThatTheFileLacks(t *testing.T) {
 func TestFollowerHandsOutOnlyTheAddressesThatItsLeaderConfirms(t *testing.T) {
 	l, _ := restoreTestLeader(t, "outdated-")
 	recorder := &routeRecorder{addresses: map[string]bool{}}
-	follower := NewService(recorder, l.file, slog.New(slog.DiscardHandler))
+	follower := NewService(recorder, l.File, slog.New(slog.DiscardHandler))
 	require.NoError(t, follower.Restore(l.Snapshot()()))
 	follower.HandleLeaderOwnIndex(l.GetFirstOwnIndex())
 	follower.Flush()
@@ -95,7 +96,7 @@ func TestLeaderPublishesNoRouteThatMayBeRolledBack(t *testing.T) {
 		l, recorder := restoreTestLeader(t, "stored-")
 		require.Zero(t, recorder.routeCount)
 		l.HandleNodeMessage(getTestConnection(0), &wire.Heartbeat{Run: testRun, Applied: seen})
-		recorder.now += settleTimeout
+		recorder.now += leadership.SettleTimeout
 		l.Flush()
 		require.Equal(t, expectedCount, recorder.routeCount)
 		require.Len(t, l.GetRoutes().Routes, expectedCount)
@@ -104,18 +105,18 @@ func TestLeaderPublishesNoRouteThatMayBeRolledBack(t *testing.T) {
 
 func TestDecommissionWaitsForItsOwnEntry(t *testing.T) {
 	l, _ := newTestLeader()
-	l.state.Nodes[2].Decommissioned = true // A successor may have recommissioned the node.
+	l.State.Nodes[2].Decommissioned = true // A successor may have recommissioned the node.
 	var results []error
 	l.Decommission([]string{"n2"}, func(err error) { results = append(results, err) })
 	l.Flush()
 	l.BecomeFollower()
-	require.Equal(t, []error{ErrNotLeader}, results)
+	require.Equal(t, []error{leadership.ErrNotLeader}, results)
 }
 
 func TestCloneReportsNoClientAddressOfTheOriginal(t *testing.T) {
 	for filePrefix, expected := range map[string]string{"stored-": "stored-resp", "clone-": ""} {
 		l, _ := restoreTestLeader(t, filePrefix)
-		l.state.Nodes[0].Address.ClientAddress = "stored-resp"
+		l.State.Nodes[0].Address.ClientAddress = "stored-resp"
 		require.Equal(t, expected, l.GetStatus().Nodes[0].ClientAddress)
 	}
 }

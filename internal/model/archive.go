@@ -118,6 +118,8 @@ type BacklogHeader struct {
 	Last      Position
 	// After precedes the entries, which are the payloads of consecutive records. It is nil once they are no longer needed.
 	After *Position
+	// IsFeed marks entries that the node retains for the feed instead of the archive. It needs FeedVersion.
+	IsFeed bool
 }
 
 // IsStart reports whether the record marks the start of an archive, and has no item.

@@ -37,8 +37,8 @@ func (z ArchiveURL) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BacklogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o, err = z.Last.MarshalMsg(o)
 	if err != nil {
@@ -54,6 +54,7 @@ func (z *BacklogHeader) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsFeed)
 	return
 }
 
@@ -105,6 +106,14 @@ func (z *BacklogHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsFeed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFeed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -125,6 +134,7 @@ func (z *BacklogHeader) Msgsize() (s int) {
 	} else {
 		s += z.After.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -33,3 +33,34 @@ func (s *ByteSize) UnmarshalText(text []byte) error {
 	*s = ByteSize(size)
 	return nil
 }
+
+// MinSettingSize refuses a size that lacks its unit, such as 96 for 96MiB.
+const MinSettingSize ByteSize = 16 << 10
+
+// CacheSize is the setting cache_size, in bytes. 0 is "auto": a share of the node's memory.
+type CacheSize int64
+
+// String returns "auto" or the form of ByteSize.
+func (s CacheSize) String() string {
+	if s == 0 {
+		return "auto"
+	}
+	return ByteSize(s).String()
+}
+
+// MarshalText returns the form of String.
+func (s CacheSize) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// UnmarshalText is the inverse of MarshalText.
+func (s *CacheSize) UnmarshalText(text []byte) error {
+	var size ByteSize
+	if string(text) != "auto" {
+		if err := size.UnmarshalText(text); err != nil {
+			return fmt.Errorf("%w; the default is auto", err)
+		} else if size < MinSettingSize {
+			return fmt.Errorf("expected at least %s, found %s", MinSettingSize, size)
+		}
+	}
+	*s = CacheSize(size)
+	return nil
+}

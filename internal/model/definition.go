@@ -41,6 +41,8 @@ type Definition struct {
 	RestoreSource     *RestoreSource
 	Retained          RetainedState
 	UpgradeTermOffset RetiredNumber
+	// KeyHash needs KeyHashVersion. Only a restore changes it, to that of the archive.
+	KeyHash KeyHash
 }
 
 // GetOrigin returns Origin, or 0 if the receiver is nil.
@@ -86,9 +88,9 @@ type Settings struct {
 	LogSize ByteSize `yaml:"log_size"`
 	// MemoryTableSize is the size of a node's entries without a checkpoint above which it flushes them.
 	MemoryTableSize ByteSize `yaml:"memory_table_size"`
-	// CacheSize is the size of a node's block cache.
-	CacheSize ByteSize `yaml:"cache_size"`
-	// MarkHolders is the number of nodes that store each node's remote marks, with which one witness of a power cut is a proof.
+	// CacheSize is the size of a node's table cache.
+	CacheSize CacheSize `yaml:"cache_size,omitempty"`
+	// MarkHolders bounds the number of nodes that store each node's remote marks, with which one witness of a power cut is a proof.
 	MarkHolders HolderCount `yaml:"mark_holders,omitempty"`
 	// Archive is the URL of the object store that receives the archive.
 	Archive ArchiveURL `yaml:"archive,omitempty"`
@@ -96,7 +98,12 @@ type Settings struct {
 	ArchiveRetention Retention `yaml:"archive_retention,omitempty"`
 	// ConfirmationQuorum, if nonzero, is the number of nodes that confirm each metadata entry. It needs ConfirmedLogVersion.
 	ConfirmationQuorum QuorumSize `yaml:"confirmation_quorum,omitempty"`
+	// SlowRequestThreshold is the latency from which a node logs a request. Any but the default needs SlowThresholdVersion.
+	SlowRequestThreshold SlowThreshold `yaml:"slow_request_threshold,omitempty"`
 }
+
+// SlowThreshold is the setting slow_request_threshold, in nanoseconds. 0 is the default.
+type SlowThreshold int64
 
 // ApplyOverrides returns s with each field replaced by that of overrides, unless the latter is zero.
 func (s Settings) ApplyOverrides(overrides Settings) Settings {
@@ -104,6 +111,9 @@ func (s Settings) ApplyOverrides(overrides Settings) Settings {
 		if !value.IsZero() {
 			reflect.ValueOf(&s).Elem().FieldByIndex(field.Index).Set(value)
 		}
+	}
+	if s.MarkHolders == zeroHolderOverride {
+		s.MarkHolders = 0
 	}
 	return s
 }

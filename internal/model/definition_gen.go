@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
@@ -65,6 +65,7 @@ func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "UpgradeTermOffset")
 		return
 	}
+	o = msgp.AppendUint8(o, uint8(z.KeyHash))
 	return
 }
 
@@ -225,6 +226,18 @@ func (z *Definition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeyHash")
+				return
+			}
+			z.KeyHash = KeyHash(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -239,7 +252,7 @@ func (z *Definition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Definition) Msgsize() (s int) {
-	s = 1 + z.Revision.Msgsize() + msgp.Uint8Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Recovery) + z.Settings.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + z.Revision.Msgsize() + msgp.Uint8Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Recovery) + z.Settings.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.NodeNames {
 		s += msgp.StringPrefixSize + len(z.NodeNames[za0001])
 	}
@@ -249,15 +262,15 @@ func (z *Definition) Msgsize() (s int) {
 	} else {
 		s += z.RestoreSource.Msgsize()
 	}
-	s += z.Retained.Msgsize() + z.UpgradeTermOffset.Msgsize()
+	s += z.Retained.Msgsize() + z.UpgradeTermOffset.Msgsize() + msgp.Uint8Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendDuration(o, z.Lease)
 	o = msgp.AppendDuration(o, z.IsolationTimeout)
 	o = msgp.AppendDuration(o, z.ProgressInterval)
@@ -271,6 +284,7 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, string(z.Archive))
 	o = msgp.AppendInt64(o, int64(z.ArchiveRetention))
 	o = msgp.AppendUint16(o, uint16(z.ConfirmationQuorum))
+	o = msgp.AppendInt64(o, int64(z.SlowRequestThreshold))
 	return
 }
 
@@ -362,7 +376,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CacheSize")
 				return
 			}
-			z.CacheSize = ByteSize(zb0004)
+			z.CacheSize = CacheSize(zb0004)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -415,6 +429,18 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0009 int64
+			zb0009, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SlowRequestThreshold")
+				return
+			}
+			z.SlowRequestThreshold = SlowThreshold(zb0009)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -429,6 +455,34 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint8Size + msgp.StringPrefixSize + len(string(z.Archive)) + msgp.Int64Size + msgp.Uint16Size
+	s = 1 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint8Size + msgp.StringPrefixSize + len(string(z.Archive)) + msgp.Int64Size + msgp.Uint16Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SlowThreshold) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendInt64(o, int64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SlowThreshold) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 int64
+		zb0001, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = SlowThreshold(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SlowThreshold) Msgsize() (s int) {
+	s = msgp.Int64Size
 	return
 }

@@ -7,10 +7,80 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AbsentMember) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Member.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Member")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Run))
+	o = msgp.AppendBool(o, z.IsLateWitness)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AbsentMember) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Member.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Member")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Run")
+				return
+			}
+			z.Run = RunID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLateWitness, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLateWitness")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AbsentMember) Msgsize() (s int) {
+	s = 1 + z.Member.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *DiskProof) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Witnesses)))
 	for za0001 := range z.Witnesses {
 		o, err = z.Witnesses[za0001].MarshalMsg(o)
@@ -27,6 +97,14 @@ func (z *DiskProof) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.FromTime)
 	o = msgp.AppendInt64(o, z.ToTime)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AbsentMembers)))
+	for za0002 := range z.AbsentMembers {
+		o, err = z.AbsentMembers[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "AbsentMembers", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -96,6 +174,27 @@ func (z *DiskProof) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AbsentMembers")
+			return
+		}
+		if cap(z.AbsentMembers) >= int(zb0004) {
+			z.AbsentMembers = (z.AbsentMembers)[:zb0004]
+		} else {
+			z.AbsentMembers = make([]AbsentMember, zb0004)
+		}
+		for za0002 := range z.AbsentMembers {
+			bts, err = z.AbsentMembers[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AbsentMembers", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -114,7 +213,10 @@ func (z *DiskProof) Msgsize() (s int) {
 	for za0001 := range z.Witnesses {
 		s += z.Witnesses[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + z.Decrees.Msgsize() + msgp.Int64Size + msgp.Int64Size
+	s += msgp.Uint64Size + z.Decrees.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.AbsentMembers {
+		s += z.AbsentMembers[za0002].Msgsize()
+	}
 	return
 }
 

@@ -24,6 +24,9 @@ const (
 	// EntryLost has no effect, and replaces an entry of Record.LostEntries. Its Key is the correction that gives it the
 	// digest of that entry, so every later position stays valid.
 	EntryLost
+	// EntryTransaction has several operations, the commands that caused them, and their replies in Previous. It needs
+	// TransactionVersion.
+	EntryTransaction
 )
 
 // Entry is one immutable element of a partition's history.
@@ -48,7 +51,7 @@ type Entry struct {
 	Existed bool
 	// ExpiresAt is the expiry of a set, or 0.
 	ExpiresAt ClusterTime
-	// Previous is the binary value that the write replaced, if its client asked for that. It only answers retries.
+	// Previous is the binary value that the write replaced, if its client asked for that, or the replies of a transaction. It only answers retries.
 	Previous string
 }
 
@@ -56,6 +59,11 @@ type Entry struct {
 func (e *Entry) Validate() error {
 	switch e.Kind {
 	case EntrySet, EntryDelete, EntryLost:
+		return nil
+	case EntryTransaction:
+		if err := e.validateOperations(); err != nil {
+			return fmt.Errorf("this version cannot read the transaction at decree %d: %w", e.Decree, err)
+		}
 		return nil
 	case EntryInstall:
 		if err := Decode(e.Key, &Manifest{}); err != nil {

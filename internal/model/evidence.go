@@ -31,6 +31,8 @@ type KnownKey struct {
 	Ballot Ballot
 	Decree Decree
 	Key    []byte
+	// IsNoWrite is set for an entry of MarkContent.Keys that changes no key.
+	IsNoWrite bool
 }
 
 // Evidence is what one survivor holds of one partition. It is valid for one epoch only.

@@ -354,11 +354,12 @@ func (z *Evidence) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *KnownKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.Ballot))
 	o = msgp.AppendUint64(o, uint64(z.Decree))
 	o = msgp.AppendBytes(o, z.Key)
+	o = msgp.AppendBool(o, z.IsNoWrite)
 	return
 }
 
@@ -403,6 +404,14 @@ func (z *KnownKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsNoWrite, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsNoWrite")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -417,7 +426,7 @@ func (z *KnownKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *KnownKey) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Key)
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Key) + msgp.BoolSize
 	return
 }
 

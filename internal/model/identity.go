@@ -1,6 +1,8 @@
 package model
 
-//msgp:vartuple Identity
+import "slices"
+
+//msgp:vartuple Identity EpochRuns
 
 // Identity binds a data directory to a node and to its registration (I5).
 type Identity struct {
@@ -43,10 +45,26 @@ type Identity struct {
 	StartRevisions, Leaderships RetiredList
 	// ServiceEpoch is the highest epoch that the node has accepted. It needs LineageVersion.
 	ServiceEpoch ServiceEpoch
+	// EpochRuns has an element for each of the last values of ServiceEpoch, oldest first.
+	EpochRuns []EpochRuns
+	// IsReadOnly is set if Run could not read its log, and so has no LastRunEnd. It needs RunEndBoundVersion.
+	IsReadOnly bool
+}
+
+// EpochRuns lists consecutive runs of a disk, oldest first, up to the first that has started after it accepted Epoch. They include
+// the last one that the service of the previous epoch has registered, which a later rebuild needs after any number of restarts.
+type EpochRuns struct {
+	Epoch ServiceEpoch
+	Runs  []RunID
 }
 
 // MaxEarlierRunCount bounds Identity.EarlierRuns.
 const MaxEarlierRunCount = 16
+
+// ListRuns returns a new slice of the last consecutive runs, oldest first.
+func (i *Identity) ListRuns() []RunID {
+	return slices.DeleteFunc(append(slices.Clone(i.EarlierRuns), i.LastRun, i.Run), func(run RunID) bool { return run == 0 })
+}
 
 // GetTail returns the tail state of a replica whose ReplicaState has tailEpoch.
 func (i *Identity) GetTail(tailEpoch uint64) Tail {

@@ -7,10 +7,112 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *EpochRuns) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.Epoch.Number)
+	o = msgp.AppendUint32(o, z.Epoch.TieBreaker)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0001 := range z.Runs {
+		o = msgp.AppendUint64(o, uint64(z.Runs[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EpochRuns) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		for zb0002 > 0 {
+			z.Epoch.Number, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch", "Number")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Epoch.TieBreaker, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch", "TieBreaker")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = SkipZeroField(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs")
+			return
+		}
+		if cap(z.Runs) >= int(zb0003) {
+			z.Runs = (z.Runs)[:zb0003]
+		} else {
+			z.Runs = make([]RunID, zb0003)
+		}
+		for za0001 := range z.Runs {
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Runs", za0001)
+					return
+				}
+				z.Runs[za0001] = RunID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *EpochRuns) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Runs) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o = msgp.AppendInt(o, z.Version)
 	o = msgp.AppendString(o, z.ClusterID)
 	o = msgp.AppendString(o, z.Name)
@@ -56,6 +158,15 @@ func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, z.ServiceEpoch.Number)
 	o = msgp.AppendUint32(o, z.ServiceEpoch.TieBreaker)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EpochRuns)))
+	for za0002 := range z.EpochRuns {
+		o, err = z.EpochRuns[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "EpochRuns", za0002)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsReadOnly)
 	return
 }
 
@@ -326,6 +437,35 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EpochRuns")
+			return
+		}
+		if cap(z.EpochRuns) >= int(zb0010) {
+			z.EpochRuns = (z.EpochRuns)[:zb0010]
+		} else {
+			z.EpochRuns = make([]EpochRuns, zb0010)
+		}
+		for za0002 := range z.EpochRuns {
+			bts, err = z.EpochRuns[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EpochRuns", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsReadOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsReadOnly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -346,6 +486,10 @@ func (z *Identity) Msgsize() (s int) {
 	} else {
 		s += z.Definition.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.EarlierRuns) * (msgp.Uint64Size)) + z.StartRevisions.Msgsize() + z.Leaderships.Msgsize() + 1 + msgp.Uint32Size + msgp.Uint32Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.EarlierRuns) * (msgp.Uint64Size)) + z.StartRevisions.Msgsize() + z.Leaderships.Msgsize() + 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0002 := range z.EpochRuns {
+		s += z.EpochRuns[za0002].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }

@@ -2,7 +2,6 @@ package model
 
 import (
 	"encoding/hex"
-	"hash/crc32"
 )
 
 //msgp:vartuple Position Revision Member
@@ -101,9 +100,4 @@ func (r Revision) HasSameLeadership(other Revision) bool {
 type Member struct {
 	Node       NodeID
 	Generation Generation
-}
-
-// PartitionForKey returns the partition that holds key.
-func PartitionForKey(key []byte, partitionCount int) PartitionID {
-	return PartitionID(crc32.ChecksumIEEE(key) % uint32(partitionCount))
 }

@@ -58,6 +58,16 @@ func (s KeyRangeSet) Contains(key []byte) bool {
 	return first != nil && first.Contains(key)
 }
 
+// IsWrittenBy reports whether an operation of entry has a key of the set.
+func (s KeyRangeSet) IsWrittenBy(entry *Entry) bool {
+	for _, operation := range entry.Operations() {
+		if s.Contains(operation.Key) {
+			return true
+		}
+	}
+	return false
+}
+
 // ContainsRange reports whether each of keys is in the set.
 func (s KeyRangeSet) ContainsRange(keys KeyRange) bool {
 	first := s.findFirstRange(keys.Start)
@@ -68,4 +78,18 @@ func (s KeyRangeSet) ContainsRange(keys KeyRange) bool {
 func (s KeyRangeSet) Overlaps(keys KeyRange) bool {
 	first := s.findFirstRange(keys.Start)
 	return first != nil && first.Overlaps(keys)
+}
+
+// Intersect returns the keys that are in both sets.
+func (s KeyRangeSet) Intersect(other KeyRangeSet) (common KeyRangeSet) {
+	for len(s) > 0 && len(other) > 0 {
+		if bytes.Compare(s[0].End, other[0].End) > 0 {
+			s, other = other, s
+		}
+		if s[0].Overlaps(other[0]) {
+			common = append(common, KeyRange{Start: slices.MaxFunc([][]byte{s[0].Start, other[0].Start}, bytes.Compare), End: s[0].End})
+		}
+		s = s[1:]
+	}
+	return common
 }

@@ -30,8 +30,10 @@ func (r *Record) HasLostWrite(manifest *Manifest) bool {
 	})
 }
 
-// IsWrite reports whether the entry is a client's write of Key.
-func (e *Entry) IsWrite() bool { return e.Kind == EntrySet || e.Kind == EntryDelete }
+// IsWrite reports whether the entry is a client's write.
+func (e *Entry) IsWrite() bool {
+	return e.Kind == EntrySet || e.Kind == EntryDelete || e.Kind == EntryTransaction
+}
 
 // ToLost returns the EntryLost that replaces e, which follows the digest previous. It needs no Value.
 func (e *Entry) ToLost(partition PartitionID, previous Digest) Entry {

@@ -78,6 +78,8 @@ type Manifest struct {
 	LostEntries []DecreeRange
 	// KeptDeleteSize estimates the bytes of the deletes since every copy was last in the write set.
 	KeptDeleteSize int64
+	// HasElements is set once a table has had an element of a collection, or an outcome. It needs TransactionVersion.
+	HasElements bool
 }
 
 // IsEmpty reports whether every key reads as absent.

@@ -302,8 +302,8 @@ func (z *LostBlock) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Position.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Position")
@@ -355,6 +355,7 @@ func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.KeptDeleteSize)
+	o = msgp.AppendBool(o, z.HasElements)
 	return
 }
 
@@ -522,6 +523,14 @@ func (z *Manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasElements, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasElements")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -557,7 +566,7 @@ func (z *Manifest) Msgsize() (s int) {
 	for za0004 := range z.LostEntries {
 		s += z.LostEntries[za0004].Msgsize()
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.BoolSize
 	return
 }
 

@@ -1,8 +1,10 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
+	"time"
 )
 
 //msgp:vartuple RemoteMark HeldMark MarkHolder MarkedRun
@@ -22,6 +24,7 @@ type HeldMark struct {
 	Mark RemoteMark
 	// TailEpoch is that of the holder's identity.
 	TailEpoch uint64
+	Content   MarkContent
 }
 
 // MarkHolder is one run of a node that stores the marks of one run of another node.
@@ -29,7 +32,17 @@ type MarkHolder struct {
 	Grant  GrantID
 	Member Member
 	Run    RunID
+	// IsPinged is set if the holder counts towards LostHolderCount. It needs HolderPingVersion.
+	IsPinged bool
 }
+
+// A run that gets no renewals pings its holders. Without a lease or a renewal in the last HolderPingTimeout, it confirms no read
+// while LostHolderCount holders have echoed no ping of that period. So the fences of as many holders end the reads, like the
+// writes, of a run that the metadata leader cannot reach (journal/holder-pings.md).
+const (
+	LostHolderCount   = 2
+	HolderPingTimeout = 5 * time.Second
+)
 
 // MarkedRun is one run of a node with its mark holders. A stored MarkedRun is immutable.
 type MarkedRun struct {
@@ -38,15 +51,27 @@ type MarkedRun struct {
 	Holders    []MarkHolder
 	// End is the LSN at which the next start found the run's log to end, or 0 before that start has registered.
 	End uint64
+	// PeerRuns lists the runs that were in a write set with this one when it had ended. It needs MarkContentVersion.
+	PeerRuns []RunID
 }
 
-// MaxHolderCount bounds the setting mark_holders.
-const MaxHolderCount = 4
-
-// HolderCount is the setting mark_holders. With 3, over 80% of the partitions serve when half of the racks return from a
-// site-wide power cut, instead of 50%. The default is 0, because holders raise the write p99 by more than 30%. Set it
-// where that outage matters more than the latency (journal/remote-marks.md).
+// HolderCount is the setting mark_holders: the most holders that a node takes. Within it, a node takes as many as its
+// cluster's racks and zones require (journal/mark-holder-choice.md). 0 turns remote marks off.
 type HolderCount uint8
+
+const (
+	// MaxHolderCount bounds the setting, and DefaultHolderCount is that of a new cluster.
+	MaxHolderCount     = 6
+	DefaultHolderCount = MaxHolderCount
+	// zeroHolderOverride stands for 0 in the argument of Settings.ApplyOverrides.
+	zeroHolderOverride = MaxHolderCount + 1
+)
+
+// ToOverride returns the value with which Settings.ApplyOverrides assigns c, also if that is 0.
+func (c HolderCount) ToOverride() HolderCount { return cmp.Or(c, zeroHolderOverride) }
+
+// IsZero makes the YAML encoder omit the default, instead of 0.
+func (c HolderCount) IsZero() bool { return c == DefaultHolderCount }
 
 // String returns the count in decimal.
 func (c HolderCount) String() string { return strconv.Itoa(int(c)) }

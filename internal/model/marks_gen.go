@@ -37,13 +37,18 @@ func (z GrantID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HeldMark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, uint64(z.Mark.Grant))
 	o = msgp.AppendUint64(o, z.Mark.LSN)
 	o = msgp.AppendUint64(o, z.TailEpoch)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBytes(o, z.Content.Decrees)
+	o = msgp.AppendBytes(o, z.Content.Keys)
+	o = msgp.AppendUint8(o, uint8(z.Content.Scope))
 	return
 }
 
@@ -102,6 +107,52 @@ func (z *HeldMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Content")
+			return
+		}
+		for zb0004 > 0 {
+			z.Content.Decrees, bts, err = msgp.ReadBytesZC(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Content", "Decrees")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.Content.Keys, bts, err = msgp.ReadBytesZC(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Content", "Keys")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			{
+				var zb0005 uint8
+				zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Content", "Scope")
+					return
+				}
+				z.Content.Scope = MarkScope(zb0005)
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = SkipZeroField(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -116,7 +167,7 @@ func (z *HeldMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HeldMark) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.BytesPrefixSize + len(z.Content.Decrees) + msgp.BytesPrefixSize + len(z.Content.Keys) + msgp.Uint8Size
 	return
 }
 
@@ -151,8 +202,8 @@ func (z HolderCount) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MarkHolder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.Grant))
 	o, err = z.Member.MarshalMsg(o)
 	if err != nil {
@@ -160,6 +211,7 @@ func (z *MarkHolder) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.Run))
+	o = msgp.AppendBool(o, z.IsPinged)
 	return
 }
 
@@ -204,6 +256,14 @@ func (z *MarkHolder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsPinged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPinged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -218,15 +278,15 @@ func (z *MarkHolder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MarkHolder) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Member.Msgsize() + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + z.Member.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *MarkedRun) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
@@ -238,6 +298,10 @@ func (z *MarkedRun) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.End)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PeerRuns)))
+	for za0002 := range z.PeerRuns {
+		o = msgp.AppendUint64(o, uint64(z.PeerRuns[za0002]))
+	}
 	return
 }
 
@@ -303,6 +367,31 @@ func (z *MarkedRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PeerRuns")
+			return
+		}
+		if cap(z.PeerRuns) >= int(zb0005) {
+			z.PeerRuns = (z.PeerRuns)[:zb0005]
+		} else {
+			z.PeerRuns = make([]RunID, zb0005)
+		}
+		for za0002 := range z.PeerRuns {
+			{
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PeerRuns", za0002)
+					return
+				}
+				z.PeerRuns[za0002] = RunID(zb0006)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -321,7 +410,7 @@ func (z *MarkedRun) Msgsize() (s int) {
 	for za0001 := range z.Holders {
 		s += z.Holders[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PeerRuns) * (msgp.Uint64Size))
 	return
 }
 

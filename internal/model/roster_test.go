@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
 // newEvenRoster puts node i in rack i mod rackCount.
@@ -63,7 +65,7 @@ func TestJointRosterNeedsBothSets(t *testing.T) {
 }
 
 func TestProofHearsTwoHoldersOfEveryConfirmedEntry(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		roster := newEvenRoster(rapid.IntRange(3, 100).Draw(t, "nodeCount"), rapid.IntRange(1, 8).Draw(t, "rackCount"), 0)
 		var holders, unheard []string
 		for _, name := range rapid.Permutation(roster.ListNames()).Draw(t, "order") {

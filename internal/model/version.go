@@ -25,6 +25,12 @@ const (
 const (
 	// ArchiveReadErrorVersion permits the failure of reads in a node's archive statistics.
 	ArchiveReadErrorVersion ClusterVersion = 4
+	// KeyHashVersion permits KeyHashSlot.
+	KeyHashVersion ClusterVersion = 4
+	// TransactionVersion permits EntryTransaction, the table records of collections, and the requests that have a Transaction.
+	TransactionVersion ClusterVersion = 4
+	// BulkVersion permits wire.OperationExport, Transaction.Import and CollectionHeader.ImportTag. It equals TransactionVersion.
+	BulkVersion = TransactionVersion
 	// ReturnedSizeLimitVersion permits wire.Options.ReturnedSizeLimit.
 	ReturnedSizeLimitVersion ClusterVersion = 4
 	// SealedEndsVersion permits wire.SealedEnds, and its content in a batch.
@@ -39,16 +45,32 @@ const (
 	TableVerificationVersion ClusterVersion = 4
 	// MarkEvidenceVersion permits Record.DiskProofs, and keeps each remote mark while a record needs it.
 	MarkEvidenceVersion ClusterVersion = 4
+	// MarkContentVersion permits MarkContent, MarkedRun.PeerRuns and wire.MarkSurvey.
+	MarkContentVersion ClusterVersion = 4
 	// WriteTimeoutVersion permits wire.Request.TimeoutMilliseconds. No request is stored, so a router compares it with the node's Software.Max.
 	WriteTimeoutVersion ClusterVersion = 4
-	// RunEndBoundVersion permits wire.Register.MinLastRunEnd.
+	// RunEndBoundVersion permits Identity.IsReadOnly and wire.Register.IsReadOnly.
 	RunEndBoundVersion ClusterVersion = 4
+	// HostVersion permits the host of a node in wire.RebuildReport and in the metadata.
+	HostVersion ClusterVersion = 4
+	// SpaceLevelVersion permits wire.Ack.SpaceLevel and wire.RebuildReport.ReclaimableBytes.
+	SpaceLevelVersion ClusterVersion = 4
 	// AbsenceVersion permits wire.HealthCheck.Absences.
 	AbsenceVersion ClusterVersion = 4
 	// ExitReportVersion permits wire.ExitReport.
 	ExitReportVersion ClusterVersion = 4
 	// DeletionQueryVersion permits wire.DeletionQuery, PagedKeySets, and the metadata's copy of the deletions that a record has reduced.
 	DeletionQueryVersion ClusterVersion = 4
+	// MembershipVersion permits configurations in the Raft log, and the message MemberList.
+	MembershipVersion ClusterVersion = 4
+	// OneSyncCommitVersion permits a log frame and its copy to share a sync.
+	OneSyncCommitVersion ClusterVersion = 4
+	// FeedVersion permits wire.FeedRequest, and BacklogHeader.IsFeed.
+	FeedVersion ClusterVersion = 4
+	// SlowThresholdVersion permits Settings.SlowRequestThreshold.
+	SlowThresholdVersion ClusterVersion = 4
+	// HolderPingVersion permits MarkHolder.IsPinged, and with it wire.HolderPing.
+	HolderPingVersion ClusterVersion = 4
 )
 
 // Gates of released versions, which remain because they decide how stored data is read.

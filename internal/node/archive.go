@@ -66,11 +66,10 @@ func (n *Node) updateArchiver() {
 	if state.archiver != nil {
 		state.archiver.Close()
 	}
-	if state.url, state.archiver, n.env.OnRelease = definition.Settings.Archive, nil, nil; state.url != "" {
+	if state.url, state.archiver = definition.Settings.Archive, nil; state.url != "" {
 		cluster := archive.FormatClusterName(n.options.ClusterID, definition.Origin)
 		host := archiver.Host{Environment: &n.env, Lineage: n.lineage.Get(), Backlog: &state.backlog, Reads: &state.reads, SendMessage: n.driver.SendLive}
 		state.archiver = archiver.New(host, access.OpenStore(state.url), cluster, access.Options)
-		n.env.OnRelease = state.archiver.KeepEntries
 	}
 }
 

@@ -16,6 +16,9 @@ func (p *logReplayer) replayReplicaRecord(r *replica.Replica, record wal.Record,
 	if header.State != nil && header.State.Manifest != nil && logsBacklog(p.found.stored.Definition) {
 		p.backlog.ReplayCheckpoint(r, header.State.Manifest)
 	}
+	if header.State != nil && header.State.Manifest != nil && p.feed.isStarted {
+		p.feed.ReplayCheckpoint(r, header.State.Manifest)
+	}
 	r.Replay(record, header)
 }
 
@@ -48,6 +51,10 @@ func (n *Node) captureBacklog() func([]wal.Record) []wal.Record {
 	if logsBacklog(n.identity.current.Definition) && n.HasSpace() {
 		items = n.archive.backlog.ListItems()
 	}
+	return n.captureReleasedEntries(items, false)
+}
+
+func (n *Node) captureReleasedEntries(items []replica.ReleasedEntries, isFeed bool) func([]wal.Record) []wal.Record {
 	minFreeSize := int64(n.options.Settings.LogSize)
 	for _, item := range items {
 		minFreeSize += 2 * item.Size
@@ -59,6 +66,6 @@ func (n *Node) captureBacklog() func([]wal.Record) []wal.Record {
 		if freeSize, err := n.options.FS.GetFreeBytes(); err != nil || freeSize < minFreeSize {
 			return records
 		}
-		return append(records, backlog.EncodeRecords(items)...)
+		return append(records, backlog.EncodeRecords(items, isFeed)...)
 	}
 }

@@ -3,8 +3,8 @@ package node
 import (
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/meta/rebuild"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/pacing"
 	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -22,7 +22,7 @@ const (
 
 // budgetState sets the rate of the node's background transfers.
 type budgetState struct {
-	controller rebuild.Controller
+	controller pacing.Controller
 	// assigned is the newest budget from the metadata leader, and rate the controller's result for applied.
 	assigned, applied wire.Budget
 	rate              int64
@@ -42,16 +42,20 @@ func (n *Node) tickBudget(now time.Duration) {
 		// Only returning copies use the rate. The floor and the activity that the leader reports include the stopped copies.
 		budget.Paused, budget.Active, budget.Floor = false, false, 0
 	}
-	budget.Active = budget.Active || n.env.Tables.IsRebuilding()
+	isRebuilding := budget.Active || n.env.Tables.IsRebuilding()
+	budget.Active = isRebuilding || n.env.Tables.IsPacing()
 	inbound, outbound := n.env.Tables.GetTraffic()
-	state.rate = state.controller.UpdateRate(now, budget, rebuild.Usage{
+	state.rate = state.controller.UpdateRate(now, budget, pacing.Usage{
 		InboundBytes: inbound.PacedBytes, OutboundBytes: outbound.PacedBytes,
 		LiveInboundBytes: inbound.LiveBytes, LiveOutboundBytes: outbound.LiveBytes,
 		HasSecondCopy: n.env.Tables.HasSecondCopy(), WriteBacklog: n.env.Tables.GetWriteBacklog(),
+		WorkBytes: n.env.Tables.GetWorkBytes(), IsShippingMerge: n.env.Tables.IsShippingMerge(), WallTime: n.driver.GetWallTime(),
+		SharesLink: n.options.SharesHost, ShippingRate: n.env.Tables.Merges.GetShippingRate(now),
 	})
 	limits := transfer.Limits{
 		Rate: state.rate, Floor: state.rate, Quantum: state.controller.GetQuantum(), Jitter: state.controller.GetJitter(),
-		OnTransit: state.controller.AddTransit, IsPaused: state.assigned.Paused,
+		OnTransit: state.controller.AddTransit, IsPaused: state.assigned.Paused, IsFixed: budget.FixedRate > 0,
+		WorkRate: state.controller.GetWorkRate(), QuietUntil: state.controller.GetPauseEnd(), HasLiveWrites: state.controller.GetP99() > 0,
 	}
 	if budget.FixedRate == 0 {
 		limits.Rate, limits.Floor = state.rate+state.controller.GetLiveRate(), max(state.rate/guaranteedRateDivisor, budget.Floor)
@@ -59,9 +63,10 @@ func (n *Node) tickBudget(now time.Duration) {
 	}
 	n.env.Tables.SetBudget(limits)
 	n.env.CatchUpWindow = 0
-	if budget.Active {
+	if isRebuilding || limits.IsFixed {
 		n.env.CatchUpWindow = n.env.Tables.GetRequestSize()
-	} else if state.assigned.Paused {
+	}
+	if !isRebuilding && state.assigned.Paused {
 		state.rate = 0
 	}
 }
@@ -83,8 +88,8 @@ func (n *Node) shareLatency(partition model.PartitionID, latency time.Duration) 
 	n.budget.controller.AddSample(latency)
 	if r := n.byPartition[partition]; r != nil {
 		for _, member := range r.GetRecord().WriteSet {
-			if box := n.outboxes.byPeer[member.Node]; box != nil && len(box.message.Latencies) < maxSharedLatencyCount {
-				box.message.Latencies = append(box.message.Latencies, int64(latency))
+			if message := n.outboxes.PeekMessage(member.Node); message != nil && len(message.Latencies) < maxSharedLatencyCount {
+				message.Latencies = append(message.Latencies, int64(latency))
 			}
 		}
 	}
@@ -104,6 +109,9 @@ func (n *Node) newRebuildReport(now time.Duration) *wire.RebuildReport {
 	// The leader admits copies by this figure, so it is never older than its heartbeat.
 	state.freeBytes, _ = n.options.FS.GetFreeBytes() // A disk that fails has no free space.
 	report.FreeBytes = state.freeBytes
+	if n.identity.current.Definition.HasVersion(model.SpaceLevelVersion) {
+		report.ReclaimableBytes = n.reserve.reclaimableBytes
+	}
 	n.describeCopies(report, now, isMeasuring)
 	return report
 }

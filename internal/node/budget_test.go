@@ -19,6 +19,7 @@ func TestRebuildLeavesRoomForLiveWrites(t *testing.T) {
 		"bursts": {shapedWorkload{linkRate: linkRate, diskRate: unlimitedRate, burstFactor: 5}, 11.6e6, 1.25},
 		"pauses": {shapedWorkload{linkRate: linkRate, diskRate: unlimitedRate, meanPause: time.Millisecond}, 11.6e6, 1.25},
 		"mixed":  {shapedWorkload{linkRate: linkRate, diskRate: unlimitedRate, largeShare: 0.005}, 11e6, 1.6},
+		"hosts":  {shapedWorkload{linkRate: 3 * linkRate, diskRate: unlimitedRate, hostNodeCount: 3}, 11.6e6, 1.25},
 		"disk":   {shapedWorkload{linkRate: unlimitedRate, diskRate: 40e6}, 33.4e6, 1.25},
 	} {
 		t.Run(name, func(t *testing.T) {

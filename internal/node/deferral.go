@@ -14,8 +14,8 @@ const (
 	// deferralTimeout ends a deferral that the leader no longer confirms.
 	deferralTimeout = time.Second
 	// The node's files are maintained again between one and two maintenanceDelay after a deferral. That leaves the disks to
-	// the third copies first, and spreads the nodes' work.
-	maintenanceDelay = 1500 * time.Millisecond
+	// the third copies first, and spreads the nodes' work (journal/outage-with-marks.md).
+	maintenanceDelay = 3 * time.Second
 )
 
 type deferralState struct {
@@ -30,7 +30,8 @@ type deferralState struct {
 // IsDeferring reports whether the cluster is in a mass recovery, as far as the node knows.
 func (n *Node) IsDeferring() bool { return n.deferral.endsAt != 0 }
 
-func (n *Node) defersMaintenance() bool { return n.IsDeferring() || n.deferral.maintenanceAt != 0 }
+// DefersMaintenance reports whether the node is in a mass recovery, or in the delay that follows one.
+func (n *Node) DefersMaintenance() bool { return n.IsDeferring() || n.deferral.maintenanceAt != 0 }
 
 // updateDeferral takes the leader's statement whether it is in a mass recovery.
 func (n *Node) updateDeferral(isMassRecovery bool) {
@@ -58,7 +59,7 @@ func (n *Node) tickDeferral(now time.Duration) {
 
 // writeIdentityLazily stores the identity once the node maintains its files.
 func (n *Node) writeIdentityLazily() {
-	if n.deferral.isIdentityDue = n.defersMaintenance(); !n.deferral.isIdentityDue {
+	if n.deferral.isIdentityDue = n.DefersMaintenance(); !n.deferral.isIdentityDue {
 		n.writeIdentity(func() {})
 	}
 }

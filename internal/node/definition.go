@@ -13,6 +13,18 @@ const minStallTimeout = 3 * time.Second
 // getStallTimeout returns replica.Environment.StallTimeout.
 func getStallTimeout(lease time.Duration) time.Duration { return max(minStallTimeout, 2*lease) }
 
+// A memory table takes at most 1/memoryTableDivisor of Options.AutoCacheSize, which is a sixteenth of the node's memory, or
+// minMemoryTableSize. An overload and the archive's buffers can each take twice its size.
+const memoryTableDivisor, minMemoryTableSize = 4, 4 << 20
+
+// fitMemoryTable returns the part of the setting memory_table_size for which the node has memory.
+func (o *Options) fitMemoryTable(size model.ByteSize) model.ByteSize {
+	if o.AutoCacheSize == 0 {
+		return size
+	}
+	return min(size, model.ByteSize(max(o.AutoCacheSize/memoryTableDivisor, minMemoryTableSize)))
+}
+
 // applyDefinition replaces what o has from the cluster file with definition, which may be nil.
 func (o *Options) applyDefinition(definition *model.Definition) error {
 	if definition == nil {
@@ -22,6 +34,7 @@ func (o *Options) applyDefinition(definition *model.Definition) error {
 		return fmt.Errorf("the cluster has %d partitions, and the cluster file has %d", definition.Partitions, o.PartitionCount)
 	}
 	o.Settings = definition.Settings
+	o.Settings.MemoryTableSize = o.fitMemoryTable(definition.Settings.MemoryTableSize)
 	if id, found := definition.FindNode(o.Address.Name); found {
 		o.Address.Node = id
 	}
@@ -32,7 +45,7 @@ func (o *Options) applyDefinition(definition *model.Definition) error {
 func (n *Node) applyDefinition(definition *model.Definition) error {
 	err, settings := n.options.applyDefinition(definition), &n.options.Settings
 	n.env.Node, n.env.StallTimeout, n.env.IsolationTimeout = n.options.Address.Node, getStallTimeout(settings.Lease), settings.IsolationTimeout
-	n.env.RestoreFlushSize = int64(settings.MemoryTableSize) / 4
+	n.env.MemoryTableSize, n.env.RestoreFlushSize = int64(settings.MemoryTableSize), int64(settings.MemoryTableSize)/4
 	return err
 }
 

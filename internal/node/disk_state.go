@@ -25,7 +25,7 @@ type diskFindings struct {
 	hasTables        bool
 }
 
-// diskState is the verdict on a data directory. The table "Lost files" in docs/recovery.md describes each.
+// diskState is the verdict on a data directory. The table "Lost files" in docs/reference/node-files.md describes each.
 type diskState uint8
 
 const (

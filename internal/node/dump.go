@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -13,10 +12,9 @@ func (n *Node) createDump() *wire.RecordDump {
 	dump, stored, current := n.dumpRecords(), &n.identity.stored, &n.identity.current
 	dump.Disk, dump.Newest = *cmp.Or(n.getDiskRevisions(), &model.DiskRevisions{}), n.getNewestRevision()
 	dump.Lineage, dump.HighestBallot = *n.lineage.Get(), n.getHighestBallot()
-	dump.StoredLastRun, dump.StoredLastRunEnd, dump.Marks = stored.LastRun, stored.LastRunEnd, n.listUsableMarks()
+	dump.StoredLastRun, dump.StoredLastRunEnd, dump.Marks = stored.LastRun, stored.LastRunEnd, n.heldMarks.ListUsableMarks()
 	if !n.mayLackRecords() {
-		runs := append(slices.Clone(current.EarlierRuns), current.LastRun, current.Run)
-		dump.Runs = slices.DeleteFunc(runs, func(run model.RunID) bool { return run == 0 })
+		dump.Runs, dump.EpochRuns = current.ListRuns(), current.EpochRuns
 	}
 	return dump
 }

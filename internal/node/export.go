@@ -38,7 +38,7 @@ type ExportPage struct {
 // listDamagedSets returns the decrees of those of Entries whose values are lost.
 func (p *ExportPage) listDamagedSets() (decrees []model.Decree) {
 	for index := range p.Entries {
-		if _, isDamaged := slices.BinarySearch(p.Damaged, p.Entries[index].Decree); isDamaged && p.Entries[index].Kind == model.EntrySet {
+		if _, isDamaged := slices.BinarySearch(p.Damaged, p.Entries[index].Decree); isDamaged && p.Entries[index].Kind != model.EntryDelete {
 			decrees = append(decrees, p.Entries[index].Decree)
 		}
 	}
@@ -198,8 +198,9 @@ func (e *Exporter) exportTables(n *Node, manifest *model.Manifest, page ExportPa
 		start, isDone = next, next == nil
 	}
 	for _, block := range lost {
+		keys := manifest.FindAffectedKeys(block.Keys)
 		e.omit(fmt.Errorf("partition %d lacks the keys from %q to %q, because block %d of table %v is damaged or missing",
-			page.Partition, block.Keys.Start, block.Keys.End, block.Block, block.File))
+			page.Partition, keys.Start, keys.End, block.Block, block.File))
 	}
 	return nil
 }

@@ -129,7 +129,7 @@ func FuzzHandleRequests(f *testing.F) {
 			require.False(t, r.HasUnflushedWrites(r.GetLastDecree()))
 		}
 		require.Equal(t, slices.Sorted(slices.Values(expectedIDs)), slices.Sorted(slices.Values(driver.responseIDs)))
-		require.Zero(t, driver.node.clients.pendingBytes)
+		require.Zero(t, driver.node.clients.GetPendingBytes())
 	})
 }
 

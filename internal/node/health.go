@@ -50,7 +50,8 @@ func (n *Node) timeDisk(now time.Duration) {
 	if health.timedLSN < n.log.appended && n.log.awaited >= n.log.appended {
 		health.timedLSN, health.timedAt, health.isReferenceDue = n.log.appended, now, false
 		n.runWhenDurable(func() {
-			health.timedAt, health.report.DiskDelay = 0, max(n.driver.Now()-now, time.Nanosecond)
+			// The record's group commit may have started, or even ended, before now.
+			health.timedAt, health.report.DiskDelay = 0, max(n.driver.Now()-now, n.log.commitWait, time.Nanosecond)
 		})
 	}
 }
@@ -60,6 +61,6 @@ func (n *Node) takeHealthReport(now time.Duration) *wire.HealthReport {
 	report := n.health.report
 	n.health.report = wire.HealthReport{}
 	report.Impairment, report.Silences = n.health.check.Impairment, n.health.probes.listSilences(now)
-	report.Absences = n.health.check.Absences
+	report.Absences, report.AbsencesAt = n.health.check.Absences, n.health.check.AbsencesAt
 	return &report
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +11,8 @@ import (
 
 // leaseState is a node's session with the metadata leader.
 type leaseState struct {
+	// witnessedSeals accompanies the next heartbeat.
+	witnessedSeals []wire.WitnessedSeal
 	// applied is the revision of the newest Assignment that the run has applied.
 	applied model.Revision
 	// lastUnconfirmed is that of the newest unconfirmed one.
@@ -19,9 +20,9 @@ type leaseState struct {
 	// sequence is the last renewal requested. sentAt holds the send times of the newest ones, by sequence.
 	sequence uint64
 	sentAt   [64]time.Duration
-	// renewed is the newest renewed heartbeat, or 0. The periods that it granted end at expiresAt and isolatedAt.
-	renewed               uint64
-	expiresAt, isolatedAt time.Duration
+	// renewed is the newest renewed heartbeat, or 0. The periods that it granted start at renewedAt, and end at expiresAt and isolatedAt.
+	renewed                          uint64
+	renewedAt, expiresAt, isolatedAt time.Duration
 
 	nextHeartbeatAt, nextProgressAt time.Duration
 	nonce                           uint64
@@ -91,6 +92,8 @@ func (n *Node) HandleMetaMessage(message wire.Message) {
 		if message.Epoch == n.lineage.Get().GetEpoch() && !n.isEpochRefused(message.Epoch) {
 			n.handleFence(message)
 		}
+	case *wire.MarkSurvey:
+		n.handleMarkSurvey(message)
 	case *wire.Task:
 		n.handleTask(message)
 	case *wire.SealedEnds:
@@ -136,9 +139,8 @@ func (n *Node) handleAssignment(assignment *wire.Assignment) {
 		}
 		n.env.FullNodes = assignment.FullNodes
 		previous := n.budget.assigned
-		n.applyMarkHolders(assignment.Marks.Holders)
-		n.answerMarkQueries(assignment.Marks.Queries)
-		n.heldMarks.recorded = cmp.Or(assignment.Marks.Held, n.heldMarks.recorded)
+		n.marks.ApplyHolders(assignment.Marks.Holders)
+		n.heldMarks.ApplyAssignment(&assignment.Marks)
 		lease.applied, n.budget.assigned = assignment.Revision, assignment.Budget
 		defer n.applyCommittedTime(assignment.Time.Committed) // The requests that it releases need the renewal.
 		if previous.Paused != assignment.Budget.Paused || previous.FixedRate != assignment.Budget.FixedRate {
@@ -149,6 +151,7 @@ func (n *Node) handleAssignment(assignment *wire.Assignment) {
 	if sequence := assignment.Renewal; sequence > lease.renewed && lease.sequence-sequence < uint64(len(lease.sentAt)) {
 		sentAt := lease.sentAt[sequence%uint64(len(lease.sentAt))]
 		lease.renewed, lease.expiresAt, lease.isolatedAt = sequence, sentAt+assignment.Lease, sentAt+assignment.IsolationTimeout
+		lease.renewedAt = sentAt
 		n.applyCurrentTime(assignment.Time, sentAt)
 	}
 }
@@ -161,10 +164,11 @@ func (n *Node) applyRecord(record *model.Record) {
 	if !n.admitRecord(r, record) {
 		return
 	}
-	previousRole := r.GetRole()
+	previousRole, previous := r.GetRole(), r.GetRecord()
+	n.witnessSeals(r, record)
 	r.ApplyRecord(record)
 	n.health.probes.arePartnersKnown = false
-	if role := r.GetRole(); role != previousRole && role.IsServer() {
+	if role := r.GetRole(); role.IsServer() && (role != previousRole || len(record.WriteSet) > len(previous.WriteSet)) {
 		n.env.Tables.RecheckLostBlocks(record.Partition, r.GetManifest())
 	}
 	switch role := r.GetRole(); {

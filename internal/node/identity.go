@@ -16,6 +16,8 @@ const (
 	formatVersion = 2
 	// oldestFormatVersion is the oldest version that this program reads.
 	oldestFormatVersion = 1
+	// maxEpochCount bounds Identity.EpochRuns, and maxRunCountPerEpoch each element. Without a service, a disk gains at most two runs.
+	maxEpochCount, maxRunCountPerEpoch = 8, 6
 )
 
 // Mark holds the high-water mark of each run's log, in memory that survives a process crash and not a reboot. A run
@@ -84,6 +86,9 @@ func deriveIdentity(stored, logged *model.Identity, options *Options, replay wal
 		runs := append(slices.Clip(stored.EarlierRuns), stored.LastRun)
 		identity.EarlierRuns = runs[max(0, len(runs)-model.MaxEarlierRunCount):]
 	}
+	if identity.LastRun != 0 {
+		identity.EpochRuns = addEpochRuns(stored.EpochRuns, &identity)
+	}
 	if isShort && expected.IsEndKnown {
 		recordKnownEnd(&identity, stored, uint64(expected.MinLastLSN))
 	}
@@ -95,6 +100,16 @@ func deriveIdentity(stored, logged *model.Identity, options *Options, replay wal
 		identity.UnboundedEpoch = identity.TailEpoch
 	}
 	return identity
+}
+
+// addEpochRuns returns known, with the last runs of identity if its service epoch is new.
+func addEpochRuns(known []model.EpochRuns, identity *model.Identity) []model.EpochRuns {
+	if identity.ServiceEpoch.IsZero() || len(known) > 0 && known[len(known)-1].Epoch == identity.ServiceEpoch {
+		return known
+	}
+	runs := identity.ListRuns()
+	known = append(slices.Clip(known), model.EpochRuns{Epoch: identity.ServiceEpoch, Runs: runs[max(0, len(runs)-maxRunCountPerEpoch):]})
+	return known[max(0, len(known)-maxEpochCount):]
 }
 
 // recordKnownEnd stores in identity that the complete log of stored reaches endLSN. It never lowers the end of a run.

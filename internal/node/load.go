@@ -5,7 +5,11 @@ import (
 	"sync"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/feedsource"
+	"github.com/pinecrest-freight/salvor/internal/node/marks"
+	"github.com/pinecrest-freight/salvor/internal/node/outbox"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/node/responder"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
@@ -22,6 +26,9 @@ func newNode(driver Driver, options Options) *Node {
 	n := &Node{driver: driver, options: options, byPartition: make(map[model.PartitionID]*replica.Replica)}
 	n.log.Log, n.env = &wal.Log{}, replica.Environment{Host: replicaHost{n}}
 	n.env.Runtime, n.env.Clock, n.env.Identity = replicaHost{n}, replicaHost{n}, &n.identity.current
+	n.marks, n.heldMarks = marks.NewSender(markHost{replicaHost{n}}, TickInterval), marks.NewStore(markHost{replicaHost{n}})
+	n.outboxes, n.clients.Responder = outbox.NewSet(n.sendReplication), responder.New(driver)
+	n.feed.Source, n.env.OnRelease = feedsource.New(feedHost{driver, n}, &n.env.Node), n.keepReleasedEntries
 	return n
 }
 
@@ -43,6 +50,7 @@ func (n *Node) loadFiles(found *diskFindings) (*wal.Scan, error) {
 	}
 	found.log, found.hasTables = scan.Replay, n.store.GetCompleteBytes() > 0
 	n.archive.backlog, n.archive.isBacklogLogged = replayer.backlog.BuildBacklog(), logsBacklog(found.stored.Definition)
+	replayer.restoreFeedRetention()
 	found.matchLogToIdentity(scan, n.options.Mark)
 	return scan, nil
 }
@@ -51,7 +59,7 @@ func (n *Node) loadFiles(found *diskFindings) (*wal.Scan, error) {
 func (n *Node) openTables() (err error) {
 	options := &n.options
 	tableOptions := table.Options{
-		CacheSize: int64(options.Settings.CacheSize), BlockSize: options.TableBlockSize,
+		CacheSize: cmp.Or(int64(options.Settings.CacheSize), options.AutoCacheSize), BlockSize: options.TableBlockSize,
 		MaxOpenFileCount: options.TableFileCount,
 		MinStepSize:      options.TableStepSize,
 		WritesFormat1:    options.WritesTableFormat1,

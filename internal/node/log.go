@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/admission"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
@@ -32,8 +33,13 @@ type syncWaiter struct {
 type logState struct {
 	*wal.Log
 	// appended is the last record, awaited the last that needs a group commit now, requested the last that the driver
-	// was told of, and durable the last that is prepared.
-	appended, awaited, requested, durable wal.LSN
+	// was told of, durable the last that is prepared, and released the last that the replicas know to be durable.
+	appended, awaited, requested, durable, released wal.LSN
+	// commitDueAt is when the running or next group commit became due, while durable is below requested.
+	commitDueAt time.Duration
+	// commitWait is the time from commitDueAt to the end of the last group commit.
+	commitWait time.Duration
+	limit      admission.LogLimit
 	// awaiting lists the replicas with markAwaitsSync.
 	awaiting []*replica.Replica
 	// waiters is in LSN order.
@@ -55,9 +61,17 @@ type logState struct {
 }
 
 func (h replicaHost) Append(r *replica.Replica, header *model.LogHeader, payload []byte) wal.LSN {
+	lsn := h.appendRecord(header, payload)
+	if header.Committed != nil { // Nothing awaits a committed point, so it needs no mark.
+		return lsn
+	}
 	enqueueReplica(&h.log.awaiting, r, markAwaitsSync)
-	h.marks.required = h.appendRecord(header, payload)
-	return h.marks.required
+	h.marks.RequireMark(lsn)
+	if header.Entry != nil && r.GetRole() == model.RolePrimary {
+		h.addKeyToMarks(header.Entry)
+	}
+	h.log.limit.AddRecord(lsn, int64(len(payload)))
+	return lsn
 }
 
 func (n *Node) appendRecord(header *model.LogHeader, payload []byte) wal.LSN {
@@ -93,9 +107,25 @@ func (n *Node) isDiskStalled() bool {
 	return time.Duration(max(n.log.stalledTickCount, n.files.stalledTickCount))*TickInterval > timeout
 }
 
+// admitsToLog reports whether the log would commit a further write within its client's timeout.
+func (n *Node) admitsToLog(timeout time.Duration) bool {
+	log, now := &n.log, n.driver.Now()
+	var commitWait time.Duration
+	if log.durable < log.requested {
+		commitWait = now - log.commitDueAt
+	}
+	return log.limit.AdmitWrite(timeout, commitWait, now, log.HasSpare)
+}
+
 func (n *Node) requestSync() {
 	if n.log.requested < n.log.awaited {
+		if n.log.durable >= n.log.requested {
+			n.log.commitDueAt = n.driver.Now()
+		}
 		n.log.requested = n.log.appended
+		// A node without a definition has logged no entry.
+		definition := n.GetDefinition()
+		n.log.SetFrameSync(definition != nil && !definition.HasVersion(model.OneSyncCommitVersion))
 		n.driver.RequestSync()
 	}
 }
@@ -116,14 +146,18 @@ func (n *Node) HandleSynced(prepared wal.LSN, err error) {
 	} else if err != nil {
 		n.exitRun(fmt.Errorf("the log failed, so the disk is out of service: %w", err))
 	}
-	n.sendMarks()
 	if n.exited || prepared <= log.durable {
 		return
 	}
 	// The mark precedes every acknowledgement of these records.
 	n.storeMark(n.identity.current.Run, prepared)
 	n.env.LastCommitDuration = min(time.Duration(log.stalledTickCount)*TickInterval, maxSlowCommitDuration)
+	if now := n.driver.Now(); log.durable < log.requested {
+		log.commitWait, log.commitDueAt = now-log.commitDueAt, now
+	}
 	log.durable, log.stalledTickCount, n.files.stalledTickCount = prepared, 0, 0
+	log.limit.CommitRecords(prepared, log.commitWait, n.driver.Now())
+	n.marks.HandleSynced()
 	n.releaseRecords()
 	for len(log.waiters) > 0 && log.waiters[0].lsn <= prepared {
 		callback := log.waiters[0].callback
@@ -137,11 +171,11 @@ func (n *Node) HandleSynced(prepared wal.LSN, err error) {
 
 // releaseRecords tells the replicas which further records they may acknowledge.
 func (n *Node) releaseRecords() {
-	log, marked := &n.log, n.getMarkedLSN()
-	if marked <= n.marks.released {
+	log, marked := &n.log, n.marks.GetMarkedLSN()
+	if marked <= log.released {
 		return
 	}
-	n.marks.released = marked
+	log.released = marked
 	awaiting := log.awaiting
 	log.awaiting = make([]*replica.Replica, 0, len(awaiting))
 	for _, r := range awaiting {
@@ -177,7 +211,7 @@ func (s *logState) addWaiter(callback func()) {
 func (n *Node) maintainLog(now time.Duration) {
 	log := &n.log
 	// A reclamation can end a full disk. A pause after that would let entries use up the reserve unnoticed.
-	isDeferred := n.defersMaintenance() && log.HasSpare()
+	isDeferred := n.DefersMaintenance() && log.HasSpare()
 	if !log.preallocating && !isDeferred && (now >= log.preallocateAt || log.HasSpace()) && log.NeedsPreallocation() {
 		log.preallocating = true
 		var err error
@@ -210,13 +244,15 @@ func (n *Node) reclaimLog(cut wal.LSN, isRepair bool) {
 	if log.identity.Version != 0 {
 		live = append(live, wal.Record{Header: model.Append(nil, &model.LogHeader{Run: &log.identity})})
 	}
-	live = n.heldMarks.appendRecords(live)
+	live = n.heldMarks.AppendRecords(live)
 	live = n.lineage.AppendRecords(live)
+	live = n.appendFeedStart(live)
 	captures := make([]func([]wal.Record) []wal.Record, len(n.replicas))
 	for index, r := range n.replicas {
 		live, captures[index] = r.AppendStateRecords(live), r.CaptureEntries(cut)
 	}
 	captures = append(captures, n.captureBacklog())
+	captures = append(captures, n.captureFeedRetention())
 	n.runWhenDurable(func() {
 		var err error
 		n.driver.Go(func() {

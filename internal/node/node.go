@@ -14,7 +14,10 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/node/lineagelog"
+	"github.com/pinecrest-freight/salvor/internal/node/marks"
+	"github.com/pinecrest-freight/salvor/internal/node/outbox"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/node/traffic"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
@@ -58,16 +61,20 @@ type Options struct {
 	PartitionCount int
 	Settings       config.Settings
 	Address        wire.NodeAddress
-	Zone           string
+	Zone, HostName string
 	FS             vfs.FS
 	Mark           Mark
 	Archive        ArchiveAccess
+	// Traffic, unless nil, gets each answered request.
+	Traffic *traffic.Recorder
 	// NewRun is the random identifier of this run.
 	NewRun model.RunID
 	// TrustFsync declares that the disk never loses a synced write.
 	TrustFsync bool
 	// StartThreadCount above 1 lets Start use goroutines, so the order of its reads varies.
 	StartThreadCount int
+	// AutoCacheSize is the size in bytes that cache_size=auto selects.
+	AutoCacheSize int64
 	// TableFileCount bounds the descriptors of the tables. 0 selects the default.
 	TableFileCount int
 	// TableBlockSize and TableStepSize are 0 for the defaults.
@@ -76,6 +83,8 @@ type Options struct {
 	// WritesTableFormat1 is table.Options.WritesFormat1.
 	WritesTableFormat1 bool
 	Logger             *slog.Logger
+	// SharesHost is set if the cluster file puts other nodes on the same machine.
+	SharesHost bool
 	// TakeLiveByteCounts, if not nil, returns the bytes received and sent since its last call, other than table blocks.
 	TakeLiveByteCounts func() (inbound, outbound int64)
 	// OnDefinition, if not nil, receives the definition at the registration and after each change.
@@ -100,7 +109,7 @@ type Node struct {
 	lineage    lineagelog.Log
 	lease      leaseState
 	time       timeState
-	outboxes   outboxSet
+	outboxes   *outbox.Set
 	health     healthState
 	clients    clientState
 	quarantine quarantineState
@@ -110,8 +119,9 @@ type Node struct {
 	files      fileState
 	deferral   deferralState
 	archive    archiveState
-	marks      markSender
-	heldMarks  markStore
+	feed       feedState
+	marks      *marks.Sender
+	heldMarks  *marks.Store
 	commits    commitReporter
 	heldLog    heldLogState
 
@@ -163,6 +173,8 @@ func (n *Node) HandlePeerMessage(from model.NodeID, message wire.Message) {
 		n.handleReplication(from, batch)
 	} else if probe, isProbe := message.(*wire.PeerProbe); isProbe {
 		n.handleProbe(from, probe)
+	} else if ping, isPing := message.(*wire.HolderPing); isPing {
+		n.handleHolderPing(from, ping)
 	} else if progress, isProgress := message.(*wire.ArchiveProgress); isProgress {
 		n.handleArchiveProgress(from, progress)
 	} else {
@@ -180,8 +192,8 @@ func (n *Node) handleReplication(from model.NodeID, batch *wire.Replication) {
 			r.HandlePrepare(from, batch.Run, &batch.Prepares[index])
 		}
 	}
-	if len(batch.Acks) > 0 && len(n.health.probes.pending) > 0 {
-		n.health.probes.noteAcknowledgement(from, n.driver.Now())
+	if len(n.health.probes.pending) > 0 && showsProgress(batch) {
+		n.health.probes.endSilence(from, n.driver.Now())
 	}
 	for index := range batch.Acks {
 		if r := n.byPartition[batch.Acks[index].Partition]; r != nil {
@@ -210,14 +222,11 @@ func (n *Node) getOrEmptyReplica(partition model.PartitionID) *replica.Replica {
 
 // HandlePeerFailure reports that the live connection to peer broke.
 func (n *Node) HandlePeerFailure(peer model.NodeID) {
-	n.handleHolderFailure(peer)
+	n.marks.HandlePeerFailure(peer)
 	for _, r := range n.replicas {
 		r.HandlePeerFailure(peer)
 	}
 }
-
-// IsWritingLargeFiles reports whether a flush, a compaction or a reclamation of the log is running.
-func (n *Node) IsWritingLargeFiles() bool { return n.env.Tables.IsWritingTables() || n.log.reclaiming }
 
 // isActive reports whether the run is registered and has not left the cluster.
 func (n *Node) isActive() bool { return n.identity.phase == phaseRegistered && !n.exited }
@@ -229,6 +238,8 @@ func (n *Node) Tick() {
 	n.tickDeferral(now)
 	if n.log.durable < n.log.awaited {
 		n.log.stalledTickCount++
+	} else {
+		n.env.LastCommitDuration = max(n.env.LastCommitDuration-TickInterval/replica.SyncDecayDivisor, 0)
 	}
 	if n.log.isOutOfSpace {
 		n.driver.RequestSync()
@@ -253,9 +264,10 @@ func (n *Node) Tick() {
 		n.writeQuarantine()
 		n.tickNotices()
 		n.tickArchive()
+		n.tickFeed(now)
 		n.tickTasks(now)
 		n.tickFiles(now)
-		if !n.defersMaintenance() {
+		if !n.DefersMaintenance() {
 			n.heldLog.Tick(now, n.mayHoldLog())
 		}
 		n.reportFormerCopies(now)
@@ -264,12 +276,6 @@ func (n *Node) Tick() {
 
 // Flush sends what the last batch of events produced, one message for each peer and client.
 func (n *Node) Flush() {
-	n.FlushExceptPeers()
-	n.FlushPeers()
-}
-
-// FlushExceptPeers is Flush for a driver that lets the messages to peers grow until it calls FlushPeers.
-func (n *Node) FlushExceptPeers() {
 	if n.exited {
 		return
 	}
@@ -282,8 +288,9 @@ func (n *Node) FlushExceptPeers() {
 	n.flushQueue = n.flushQueue[:0]
 	n.flushCommitReport()
 	n.requestSync()
-	n.flushResponses()
+	n.clients.Flush()
 	n.flushChanges()
+	n.outboxes.Flush()
 }
 
 // exitRun ends the run. An err other than nil takes the node out of service.

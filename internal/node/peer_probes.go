@@ -153,8 +153,12 @@ func (n *Node) handleProbe(from model.NodeID, probe *wire.PeerProbe) {
 	}
 }
 
-// noteAcknowledgement ends the silence of a peer that answers the data that a probe queues behind.
-func (s *probeState) noteAcknowledgement(peer model.NodeID, now time.Duration) {
+// showsProgress reports whether batch answers the entries that a probe queues behind, or has those that an echo queues behind.
+func showsProgress(batch *wire.Replication) bool {
+	return len(batch.Acks) > 0 || slices.ContainsFunc(batch.Prepares, func(prepare wire.Prepare) bool { return len(prepare.Entries) > 0 })
+}
+
+func (s *probeState) endSilence(peer model.NodeID, now time.Duration) {
 	if index := s.findPending(peer); index >= 0 {
 		s.pending[index].silentSince = now
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/responder"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -45,7 +46,7 @@ func (n *Node) exportTables(truncation *model.Truncation, start []byte, done fun
 			reply.Cursor = append([]byte{wire.CursorTables}, next...)
 		}
 		for _, block := range lost {
-			reply.Omitted = append(reply.Omitted, block.Keys)
+			reply.Omitted = append(reply.Omitted, truncation.Manifest.FindAffectedKeys(block.Keys))
 		}
 		done(reply, err)
 	})
@@ -53,7 +54,7 @@ func (n *Node) exportTables(truncation *model.Truncation, start []byte, done fun
 
 // isExported reports whether entry is a client's write, or is invalid, which the export then reports.
 func isExported(entry *model.Entry) bool {
-	return entry.Kind == model.EntrySet || entry.Kind == model.EntryDelete || entry.Validate() != nil
+	return entry.IsWrite() || entry.Validate() != nil
 }
 
 func exportEntries(data *model.Quarantined, first uint64) wire.TaskReply {
@@ -65,7 +66,7 @@ func exportEntries(data *model.Quarantined, first uint64) wire.TaskReply {
 		}
 		if entry := entries[index]; isExported(&entry) {
 			reply.Entries = append(reply.Entries, entry)
-			size += entry.GetSize() + requestOverhead
+			size += entry.GetSize() + responder.RequestOverhead
 		}
 	}
 	return reply

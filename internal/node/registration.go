@@ -113,11 +113,8 @@ func (n *Node) sendRegistration() {
 		IsUnstored:  n.isRunUnstored(),
 		Disk:        n.getDiskRevisions(),
 	}
-	request.Address.Run, request.LastRunEnd = identity.Run, identity.LastRunEnd
+	request.Address.Run, request.LastRunEnd, request.IsReadOnly = identity.Run, identity.LastRunEnd, identity.IsReadOnly
 	request.ShortRun, request.ShortLSN = identity.ShortRun, identity.ShortLSN
-	if n.IsReadOnly() && !request.Stored && identity.Definition.HasVersion(model.RunEndBoundVersion) {
-		request.MinLastRunEnd = n.files.readOnly.intact.LastLSN
-	}
 	n.driver.SendMeta(request)
 }
 

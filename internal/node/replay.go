@@ -37,6 +37,7 @@ type logReplayer struct {
 	running []replayShard
 	threads errgroup.Group
 	backlog backlog.Replay
+	feed    feedReplay
 }
 
 // visitRecord applies or queues the next record.
@@ -48,10 +49,12 @@ func (p *logReplayer) visitRecord(record wal.Record) error {
 	switch {
 	case err != nil:
 		return err
+	case header.Backlog != nil && header.Backlog.IsFeed:
+		return p.replayFeedRecord(record, header.Backlog)
 	case header.Backlog != nil:
 		return p.replayBacklogRecord(record, header.Backlog)
 	case header.Mark != nil:
-		p.node.heldMarks.replayMark(record.LSN, header.Mark)
+		p.node.heldMarks.ReplayMark(record.LSN, header.Mark)
 		return nil
 	case header.Revision != nil:
 		p.node.identity.noteRevision(*header.Revision)

@@ -8,6 +8,10 @@ import (
 
 // A delete frees space only after it has been logged, flushed and merged, and each of those needs space first. So a node
 // has a reserve, and a full cluster refuses new values before they use it up (journal/full-disks.md).
+//
+// Invariant: a node is full if the space that would be free after its merges is below the reserve. What those merges will free
+// may occupy at most half of the reserve, so the other half is really free while the node accepts values. Merges are paced to keep
+// the garbage within that bound (journal/row-850-garbage-shares-the-reserve.md).
 
 const (
 	// The reserve is a fraction of LogSize, plus what merges need: a fraction of the tables or of a mean replica, whichever is more.
@@ -17,6 +21,11 @@ const (
 	// A step of a merge does not shrink with the tables. So the fraction of the tables is doubled, by at most stepReserve, which
 	// holds the smallest step and its margin.
 	stepReserve = 16 << 20
+	// A full node accepts values again once a quarter of the reserve is free above it. A large one needs only 1/hysteresisDivisor,
+	// which is less than the garbage that makes a merge due.
+	hysteresisDivisor = 16
+	// Garbage and the output of running merges may use 1/maxUsedReserveDivisor of the merges' reserve before the node counts as full.
+	maxUsedReserveDivisor = 2
 	// The log may grow to 1/logSpaceDivisor of the free space, and the unflushed entries to half of that.
 	logSpaceDivisor = 4
 	// The log may always grow to 1/minLogDivisor of LogSize, which is a few segments.
@@ -28,6 +37,8 @@ type reserveState struct {
 	// freeBytes was measured when the log ended at measuredAt.
 	freeBytes  int64
 	measuredAt wal.LSN
+	// reclaimableBytes is wire.RebuildReport.ReclaimableBytes. It omits the tables that are in no checkpoint.
+	reclaimableBytes int64
 	// isInUse is wire.NodeStats.UsesReserve.
 	isInUse bool
 }
@@ -36,6 +47,47 @@ type reserveState struct {
 func getMergeReserve(tableBytes int64, replicaCount int) int64 {
 	share := tableBytes / reserveTableDivisor
 	return max(share+min(share, stepReserve), tableBytes/int64(reserveReplicaDivisor*max(replicaCount, 1)))
+}
+
+// tableUsage describes the tables of a node.
+type tableUsage struct {
+	// tableBytes includes the results of sumGarbageBytes and sumUninstalledBytes.
+	tableBytes, garbageBytes, uninstalledBytes int64
+	replicaCount                               int
+}
+
+// getMaxGarbageBytes returns how much of the reserve garbage may use. It gets no part of what the merges that free it need, which is
+// the whole reserve of a small node.
+func (u tableUsage) getMaxGarbageBytes() int64 {
+	stepBytes := max(2*stepReserve, u.tableBytes/int64(reserveReplicaDivisor*max(u.replicaCount, 1)))
+	return max(getMergeReserve(u.tableBytes, u.replicaCount)-stepBytes, 0) / maxUsedReserveDivisor
+}
+
+// countReclaimableBytes returns how many bytes of the tables count as free space.
+func (u tableUsage) countReclaimableBytes() int64 {
+	return min(u.uninstalledBytes+min(u.garbageBytes, u.getMaxGarbageBytes()), getMergeReserve(u.tableBytes, u.replicaCount)/maxUsedReserveDivisor)
+}
+
+// sumGarbageBytes estimates what full merges of all members would free.
+func (n *Node) sumGarbageBytes() (total int64) {
+	for _, r := range n.replicas {
+		if r.GetRole().IsMember() {
+			total += max(r.GetManifest().GetSize()-r.EstimateLiveSize(), 0)
+		}
+	}
+	return total
+}
+
+// sumUninstalledBytes returns the size of the members' tables that are in no checkpoint: the output of a flush or a merge until it is
+// installed, and then its input.
+func (n *Node) sumUninstalledBytes() int64 {
+	total := -n.env.Tables.GetStats().BytesUnshipped
+	for _, r := range n.replicas {
+		if r.GetRole().IsMember() {
+			total += max(n.env.Tables.Store.GetPartitionBytes(r.GetPartition())-r.GetManifest().GetSize(), 0)
+		}
+	}
+	return max(total, 0)
 }
 
 // fitToFreeSpace updates the reserve's state, bounds the log, and returns the limit of the unflushed entries, which now
@@ -48,10 +100,21 @@ func (n *Node) fitToFreeSpace(unflushedBytes int64) (unflushedLimit int64) {
 		state.measuredAt = n.log.appended
 	}
 	logSize := int64(settings.LogSize)
-	reserve := getMergeReserve(n.env.Tables.Store.GetCompleteBytes(), len(n.replicas)) + logSize/reserveLogDivisor
+	stats := n.env.Tables.GetStats()
+	usage := tableUsage{tableBytes: stats.TableBytes, replicaCount: len(n.replicas)}
+	mergeReserve := getMergeReserve(usage.tableBytes, usage.replicaCount)
+	reserve := mergeReserve + logSize/reserveLogDivisor
 	required := reserve + unflushedBytes
+	if state.freeBytes < 2*required {
+		usage.uninstalledBytes, usage.garbageBytes = n.sumUninstalledBytes(), n.sumGarbageBytes()
+	}
+	// The output of merges does not lower the slack, since that would make further merges due.
+	mergeBytes := min(usage.uninstalledBytes, mergeReserve/maxUsedReserveDivisor)
+	n.env.Tables.SetSlack(state.freeBytes + mergeBytes + usage.getMaxGarbageBytes() - stats.BytesRemaining - required)
+	required -= usage.countReclaimableBytes()
+	state.reclaimableBytes = min(usage.garbageBytes, usage.getMaxGarbageBytes())
 	if state.isInUse {
-		required += reserve / 4
+		required += min(reserve/4, max(reserve/hysteresisDivisor, stepReserve))
 	}
 	state.isInUse = state.freeBytes < required
 

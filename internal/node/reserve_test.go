@@ -14,3 +14,24 @@ func TestReserveOfASmallDiskHoldsTheRewrittenValuesAndTheirMerge(t *testing.T) {
 		require.Greater(t, getMergeReserve(tableBytes, 8), 2*tableBytes/24+3*stepSize)
 	}
 }
+
+// After the loss of a tenth of its nodes, live data fills 83% of each disk of a cluster that was 75% full.
+func TestGarbageOfALargeNodeUsesAtMostHalfOfTheReserve(t *testing.T) {
+	const liveBytes, diskBytes = 4000 << 30, 4800 << 30
+	for garbagePercent, isExpectedFull := range map[int64]bool{0: false, 7: false, 12: false, 14: true} {
+		garbageBytes := liveBytes * garbagePercent / 100
+		usage := tableUsage{tableBytes: liveBytes + garbageBytes, garbageBytes: garbageBytes, replicaCount: 400}
+		count := usage.countReclaimableBytes()
+		reserve := getMergeReserve(usage.tableBytes, usage.replicaCount)
+		require.Equal(t, isExpectedFull, diskBytes-usage.tableBytes+count < reserve, "garbagePercent %d", garbagePercent)
+		require.LessOrEqual(t, count, garbageBytes, "live data never counts as free")
+		require.LessOrEqual(t, count, reserve/2)
+	}
+}
+
+func TestGarbageLeavesTheSpaceOfAMergeStep(t *testing.T) {
+	for _, usage := range []tableUsage{{tableBytes: 128 << 20, replicaCount: 8}, {tableBytes: 10 << 30, replicaCount: 1}} {
+		usage.garbageBytes, usage.uninstalledBytes = usage.tableBytes/2, 1<<20
+		require.Equal(t, usage.uninstalledBytes, usage.countReclaimableBytes(), "%+v", usage)
+	}
+}

@@ -2,17 +2,21 @@ package node
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
 	"github.com/pinecrest-freight/salvor/internal/storage/scrub"
+	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 const (
 	// scrubDelay keeps the scrub that follows a start or a recovery out of that recovery's way.
 	scrubDelay = 30 * time.Second
+	// requestedScrubFloor is the least bytes per second of `salvor scrub`.
+	requestedScrubFloor = 4 << 20
 	// scrubSaveInterval is the least time between two writes of the scrubPlan.
 	scrubSaveInterval = 10 * time.Second
 )
@@ -76,7 +80,7 @@ func (n *Node) advanceScrub() {
 			state.isRunning = false
 			plan.finishPartition()
 			n.advanceScrub()
-		}).SetRate(rate)
+		}).SetPace(transfer.ScrubWork, rate, rate)
 	}
 }
 
@@ -93,13 +97,14 @@ func (n *Node) scrubTables(replicas []*replica.Replica, throttled bool, done fun
 	}, partitions, throttled, done)
 }
 
-// startScrub verifies everything on the node at full speed. It finishes when the repairs are durable.
+// startScrub verifies everything on the node as fast as the write latency permits. It finishes when the repairs are durable.
 func (n *Node) startScrub(started *task) {
 	var fileCounts wire.ScrubCounts
 	var fileErr error
 	runningCount := 3
 	quarantined := n.scrubQuarantinedTables(false, func() { runningCount-- })
 	tables := n.scrubTables(n.replicas, false, func() { runningCount-- })
+	tables.SetPace(transfer.RequestedScrubWork, math.MaxInt64, requestedScrubFloor)
 	tables.SetFileCallback(n.getTableVerifier().MarkVerified)
 	n.scrubNodeFiles(func(counts wire.ScrubCounts, err error) {
 		fileCounts, fileErr = counts, err

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/meta/rebuild"
+	"github.com/pinecrest-freight/salvor/internal/meta/rereplication"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
@@ -29,6 +29,8 @@ const (
 // shapedWorkload describes the resources and the live traffic of a shapedCluster.
 type shapedWorkload struct {
 	linkRate, diskRate int64
+	// hostNodeCount nodes share each link, or 1 if that is 0.
+	hostNodeCount int
 	// The first tenth of each second has burstFactor times the write rate of the rest.
 	burstFactor float64
 	// largeShare of the writes have 64 KiB.
@@ -69,9 +71,10 @@ func (b *tokenBucket) reserveBytes(now time.Duration, size int64) (delay time.Du
 // shapedNode implements the Driver and the transfer.Host of a Node that has only tables and a budget.
 type shapedNode struct {
 	Driver
-	cluster                 *shapedCluster
-	node                    Node
-	inbound, outbound, disk tokenBucket
+	cluster           *shapedCluster
+	node              Node
+	inbound, outbound *tokenBucket
+	disk              tokenBucket
 	// diskDelay is how long the running work has waited for the disk.
 	diskDelay, pausedUntil time.Duration
 	commitWaiters          []func()
@@ -116,7 +119,11 @@ func newShapedCluster(t *testing.T, workload shapedWorkload, seed uint64) *shape
 	c := &shapedCluster{shapedWorkload: workload, t: t, random: rand.New(rand.NewPCG(seed, 0))}
 	for id := range model.NodeID(shapedNodeCount) {
 		n := &shapedNode{cluster: c}
-		n.inbound.rate, n.outbound.rate, n.disk.rate = c.linkRate, c.linkRate, c.diskRate
+		n.inbound, n.outbound, n.disk.rate = &tokenBucket{rate: c.linkRate}, &tokenBucket{rate: c.linkRate}, c.diskRate
+		n.node.options.SharesHost = c.hostNodeCount > 1
+		if int(id)%max(c.hostNodeCount, 1) > 0 {
+			n.inbound, n.outbound = c.nodes[id-1].inbound, c.nodes[id-1].outbound
+		}
 		store, err := table.Open(shapedFS{vfs.NewMemory(), n}, table.Options{})
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, store.Close()) })
@@ -172,7 +179,7 @@ func (c *shapedCluster) startRebuild() (baselineP99 time.Duration) {
 	c.measureP99(time.Second)
 	baselineP99 = c.measureP99(5 * time.Second)
 	for _, n := range c.nodes {
-		n.node.budget.assigned = wire.Budget{Active: true, LatencyFactor: rebuild.DefaultLatencyFactor}
+		n.node.budget.assigned = wire.Budget{Active: true, LatencyFactor: rereplication.DefaultLatencyFactor}
 	}
 	for partition, manifest := range manifests {
 		c.copyRepeatedly(model.PartitionID(partition), manifest)
@@ -301,3 +308,5 @@ func (n *shapedNode) Go(work, done func()) {
 	work()
 	n.RunAfter(n.diskDelay+n.cluster.drawDuration(shapedHopTime), done)
 }
+
+func (n *shapedNode) GetWallTime() int64 { return int64(n.cluster.now) }

@@ -42,7 +42,7 @@ func (n *Node) advanceStop() {
 	case state.phase < phaseRegistering:
 		n.exitRun(nil) // This run has changed nothing, so the earlier run's marker still holds.
 		return
-	case n.clients.pendingBytes > 0 && n.driver.Now() < n.stopDeadline:
+	case n.clients.GetPendingBytes() > 0 && n.driver.Now() < n.stopDeadline:
 		return
 	}
 	if state.phase == phaseRegistered {

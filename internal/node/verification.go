@@ -7,11 +7,14 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
 	"github.com/pinecrest-freight/salvor/internal/storage/scrub"
+	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
 )
 
 const (
-	// verificationRate is the bytes per second at which tables are read. A rebuild lowers it to a part of the budget.
+	// verificationRate is the bytes per second at which tables are read while the write latency permits.
 	verificationRate = 128 << 20
+	// verificationDeadline is the time for one batch. It sets the floor of the rate, except during a rebuild.
+	verificationDeadline = 6 * time.Hour
 	// verificationRetryInterval is the pause after a read that has failed or has found damage.
 	verificationRetryInterval = time.Second
 )
@@ -20,7 +23,9 @@ const (
 // share, and then their tables, one at a time.
 type verifier struct {
 	// batch holds the replicas whose tables are left to read.
-	batch     []*replica.Replica
+	batch []*replica.Replica
+	// floorRate is the bytes per second that finish the batch within verificationDeadline.
+	floorRate int64
 	isReading bool
 	readyAt   time.Duration
 }
@@ -33,20 +38,26 @@ func (n *Node) advanceVerifications() {
 	}
 	for ; len(state.batch) > 0; state.batch = state.batch[1:] {
 		r := state.batch[0]
-		if r.GetPendingVerification() != nil && r.FindUnverifiedFile() != nil {
-			n.verifyTable(r, *r.FindUnverifiedFile())
+		if r.GetPendingVerification() == nil {
+			continue
+		}
+		if files := r.ListUnverifiedFiles(); len(files) > 0 {
+			n.verifyTable(r, files[0])
 			return
 		}
 	}
 	var needsLog []*replica.Verification
+	var batchBytes int64
 	for _, r := range n.replicas {
 		if verification := r.GetPendingVerification(); verification != nil {
 			state.batch = append(state.batch, r)
+			batchBytes += (&model.Manifest{Files: r.ListUnverifiedFiles()}).GetSize()
 			if !verification.IsLogVerified {
 				needsLog = append(needsLog, verification)
 			}
 		}
 	}
+	state.floorRate = max(batchBytes/int64(verificationDeadline.Seconds()), scrub.MinRate)
 	if len(needsLog) > 0 {
 		n.verifyLog(needsLog)
 	}
@@ -110,5 +121,6 @@ func (n *Node) verifyTable(r *replica.Replica, file model.TableFile) {
 		}
 		finish(isVerified)
 	})
-	pass.SetRate(verificationRate)
+	floorRate := n.tasks.scrub.verifier.floorRate
+	pass.SetPace(transfer.VerificationWork, max(verificationRate, floorRate), floorRate)
 }

@@ -17,7 +17,7 @@ func (n *Node) GetView(partition *model.PartitionID) *wire.NodeView {
 		Dump: *n.dumpRecords(), Run: n.identity.current.Run, HasLease: n.HasLease(), IsIsolated: n.IsIsolated(), Stats: n.getStats(),
 	}
 	registration := n.getRequestedIdentity()
-	view.LastRun, view.LastRunEnd, view.Marks = registration.LastRun, registration.LastRunEnd, n.listUsableMarks()
+	view.LastRun, view.LastRunEnd, view.Marks = registration.LastRun, registration.LastRunEnd, n.heldMarks.ListUsableMarks()
 	isOmitted := func(id model.PartitionID) bool { return partition != nil && id != *partition }
 	view.Dump.Records = slices.DeleteFunc(view.Dump.Records, func(record *model.Record) bool { return isOmitted(record.Partition) })
 	member := model.Member{Generation: view.Dump.Generation}

@@ -11,14 +11,21 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/platform/metrics"
 )
 
-// roleAnyone needs no certificate.
-const roleAnyone credentials.Role = "anyone"
+const (
+	// roleAnyone needs no certificate.
+	roleAnyone credentials.Role = "anyone"
+	// roleAuthenticated needs a certificate with any role.
+	roleAuthenticated credentials.Role = "authenticated"
+)
 
 // requiredRoles holds the least role of each endpoint. Any other path needs an operator.
 var requiredRoles = map[string]credentials.Role{
 	metrics.PathHealth:         roleAnyone,
 	metrics.PathReadiness:      roleAnyone,
 	metrics.PathMetrics:        credentials.RoleReader,
+	api.PathMemberList:         roleAuthenticated,
+	api.PathAddMember:          credentials.RoleOperator,
+	api.PathRemoveMember:       credentials.RoleOperator,
 	api.PathMember:             credentials.RoleReader,
 	admin.PathCredentials:      credentials.RoleReader,
 	api.PathView:               credentials.RoleReader,
@@ -28,6 +35,7 @@ var requiredRoles = map[string]credentials.Role{
 	api.PathHistory:            credentials.RoleReader,
 	api.PathEvents:             credentials.RoleReader,
 	api.PathLineage:            credentials.RoleReader,
+	api.PathTop:                credentials.RoleReader,
 	api.PathTimings:            credentials.RoleReader,
 	api.PathCheckStop:          credentials.RoleReader,
 	api.PathEstimateRebuild:    credentials.RoleReader,
@@ -56,7 +64,7 @@ var requiredRoles = map[string]credentials.Role{
 
 // checkAccess returns the HTTP status and the reason with which to refuse request, or a nil error.
 func (p *Process) checkAccess(request *http.Request) (int, error) {
-	if id := request.Header.Get(admin.ClusterHeader); id != "" && id != p.Cluster.ID {
+	if id := request.Header.Get(api.ClusterHeader); id != "" && id != p.Cluster.ID {
 		return http.StatusMisdirectedRequest, fmt.Errorf("the request is for cluster %s, and %s belongs to cluster %s",
 			api.Text(id), p.Name, p.Cluster.ID)
 	}
@@ -70,7 +78,8 @@ func (p *Process) checkAccess(request *http.Request) (int, error) {
 		required = credentials.RoleReader
 	}
 	switch identity := credentials.GetPeerIdentity(request.TLS); {
-	case p.Credential == nil || required == roleAnyone || identity.Role == required || identity.Role == credentials.RoleOperator:
+	case p.Credential == nil || required == roleAnyone || identity.Role == required || identity.Role == credentials.RoleOperator,
+		required == roleAuthenticated && identity.Role != "":
 		return http.StatusOK, nil
 	case identity.Role == "":
 		return http.StatusUnauthorized, fmt.Errorf("%s requires the role %s, and the request has no certificate",

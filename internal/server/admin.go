@@ -22,7 +22,7 @@ var errMalformed = errors.New("the request lacks a required parameter")
 // auditedPaths lists the commands that the leader logs when they succeed.
 var auditedPaths = []string{
 	api.PathApprove, api.PathDecommission, api.PathRecommission, api.PathSetRebuild, api.PathRebuildMeta,
-	api.PathSetSettings, api.PathFinalizeUpgrade, api.PathQuarantinePurge, api.PathRestore,
+	api.PathSetSettings, api.PathFinalizeUpgrade, api.PathQuarantinePurge, api.PathRestore, api.PathAddMember, api.PathRemoveMember,
 }
 
 // adminOperation starts an operation on the event loop, and calls done once, at once or later.
@@ -41,6 +41,7 @@ func (s *metaServer) newAdminHandler() http.Handler {
 		done(leader.ListPartitions(), nil)
 	})
 	s.addArchiveHandlers(mux)
+	s.addMemberHandlers(mux)
 	handleAdmin(mux, s, api.PathEvents, listEvents)
 	handleAdmin(mux, s, api.PathLineage, func(leader *meta.Leader, _ *api.Request, done func(api.Lineage, error)) {
 		done(leader.GetLineage(), nil)

@@ -18,6 +18,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
 const testTimeout = 20 * time.Second
@@ -37,7 +38,12 @@ func newTestCluster(t *testing.T, usesTLS bool) *testCluster {
 	var err error
 	c.logFile, err = os.Create(filepath.Join(t.TempDir(), "log"))
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = c.logFile.Close() })
+	t.Cleanup(func() {
+		_ = c.logFile.Close()
+		if log, _ := os.ReadFile(c.logFile.Name()); t.Failed() {
+			t.Logf("log of all processes:\n%s", localtest.FormatExcerpt(log))
+		}
+	})
 	c.Settings.LogSize, c.Settings.MemoryTableSize = 16<<20, 4<<20
 	c.AddLoopbackProcesses(1, 3, 3, func(int) int {
 		listener, err := net.Listen("tcp", porttest.ReserveAddress(t))

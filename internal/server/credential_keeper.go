@@ -68,7 +68,7 @@ func (k *credentialKeeper) presentCertificate(ctx context.Context) {
 	if k.process.Credential.Role == credentials.RoleMeta {
 		channel = transport.ChannelRaft
 	}
-	for _, member := range k.process.Cluster.Metas {
+	for _, member := range k.process.directory.ListMembers() {
 		go func() {
 			if conn, err := k.process.newEndpoint().Dial(ctx, member.Name, member.Address, channel); err == nil {
 				_ = conn.Close()

@@ -51,7 +51,7 @@ type DescriptorBudget struct {
 // maxDescriptorBudget is the budget under an ample limit.
 var maxDescriptorBudget = DescriptorBudget{
 	NodeCount: 2 * config.MaxNodeCount, InboundPeerCount: 2 * config.MaxNodeCount * peerLinkCount,
-	HandshakeCount: 1024, HTTPCount: 1024, GoClientCount: 16384, RESPCount: resp.MaxConnectionCount, TableFileCount: 1024,
+	HandshakeCount: 1024, HTTPCount: 1024, GoClientCount: 16384, RESPCount: resp.MaxConnectionCount, TableFileCount: 1 << 17,
 	ArchiveCount: objectstore.MaxRequestCount,
 }
 
@@ -80,11 +80,11 @@ func divideDescriptors(limit int, role credentials.Role, nodeCount, memberCount 
 	handshakes := descriptorUse{&budget.HandshakeCount, 32, maximum.HandshakeCount, 1, 1}
 	// A use that reaches its maximum leaves the rest of its share to the later ones.
 	uses := []descriptorUse{
-		{&budget.TableFileCount, 128, maximum.TableFileCount, 1, 2},
 		{&budget.ArchiveCount, 8, maximum.ArchiveCount, 2, 1},
-		{&budget.RESPCount, 32, maximum.RESPCount, 1, 8},
+		{&budget.RESPCount, 32, maximum.RESPCount, 1, 13},
 		{&budget.HTTPCount, 16, maximum.HTTPCount, 1, 1},
 		handshakes,
+		{&budget.TableFileCount, 128, maximum.TableFileCount, 1, 9},
 		{&budget.GoClientCount, 16, maximum.GoClientCount, 1, 2},
 		{&budget.NodeCount, nodeCount, maximum.NodeCount, 2 * peerLinkCount, 2},
 	}
@@ -131,7 +131,7 @@ func (b DescriptorBudget) newDialQuotas() map[transport.Channel]*transport.Quota
 }
 
 // reservedDescriptorCount covers a node's open tables and connections.
-const reservedDescriptorCount = 8192
+const reservedDescriptorCount = 32768
 
 // reserveDescriptors grows the process's descriptor table once. Linux otherwise doubles it on demand, and each
 // doubling blocks the calls that open a file for 20 to 40 ms. A rebuild opens many tables, and the log's next

@@ -15,10 +15,11 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/network/resp"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
 func TestBudgetNeverExceedsTheLimit(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		limit, nodeCount := rapid.IntRange(0, 1<<20).Draw(t, "limit"), rapid.IntRange(3, config.MaxNodeCount).Draw(t, "nodeCount")
 		role := rapid.SampledFrom([]credentials.Role{credentials.RoleNode, credentials.RoleMeta}).Draw(t, "role")
 		b, err := divideDescriptors(limit, role, nodeCount, 5)

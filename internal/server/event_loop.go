@@ -5,12 +5,20 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // maxBatchLength bounds the events between two flushes.
 const maxBatchLength = 64
 
-// eventLoop runs a state machine's events one at a time, each on the goroutine that has it. That saves a
+// eventRunner serializes the events of a state machine.
+type eventRunner interface {
+	// run returns once event has been called, or the state machine has stopped.
+	run(event func())
+}
+
+// eventLoop runs a metadata member's events one at a time, each on the goroutine that has it. That saves a
 // thread switch for each event, and needs no queue: a busy machine blocks its producers.
 type eventLoop struct {
 	mutex sync.Mutex
@@ -37,19 +45,6 @@ func (l *eventLoop) run(event func()) {
 	}
 }
 
-// runBatch calls produce outside the loop, and flushes the events that run meanwhile together.
-func (l *eventLoop) runBatch(produce func()) {
-	l.waitingCount.Add(1)
-	produce()
-	l.run(func() { l.waitingCount.Add(-1) })
-}
-
-func (l *eventLoop) stop() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.stopped = true
-}
-
 // runTicks runs tick once per interval until ctx ends.
 func (l *eventLoop) runTicks(ctx context.Context, interval time.Duration, tick func()) {
 	ticker := time.NewTicker(interval)
@@ -61,5 +56,16 @@ func (l *eventLoop) runTicks(ctx context.Context, interval time.Duration, tick f
 		case <-ticker.C:
 			l.run(tick)
 		}
+	}
+}
+
+// receiveMessages runs handle on loop for each message, until receive fails.
+func receiveMessages(receive func() (wire.Message, error), loop *eventLoop, handle func(wire.Message)) {
+	for {
+		message, err := receive()
+		if err != nil {
+			return
+		}
+		loop.run(func() { handle(message) })
 	}
 }

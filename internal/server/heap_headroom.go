@@ -14,11 +14,12 @@ const (
 	// A member spends up to heapHeadroom on garbage, to keep collections, which scan every record, out of a mass recovery.
 	heapHeadroom               = 256 << 20
 	minGCPercent, maxGCPercent = 50, 300
-	// A node keeps room for the garbage of nodeCollectionInterval, within these percentages of its live heap. On one
-	// thread it uses only two thirds of that room.
+	// A node keeps room for the garbage of nodeCollectionInterval, within these percentages of its live heap.
 	nodeCollectionInterval             = 4 * time.Second
 	minNodeGCPercent, maxNodeGCPercent = 75, 200
-	headroomInterval                   = 250 * time.Millisecond
+	// minNodeGCPercent applies to no more of the heap than maxProportionalHeapSize. The rest is cache, which is cheap to mark.
+	maxProportionalHeapSize = 2 << 30
+	headroomInterval        = 250 * time.Millisecond
 )
 
 // computeGCPercent returns the percentage that lets a heap of liveBytes grow by about heapHeadroom.
@@ -30,7 +31,8 @@ func computeGCPercent(liveBytes uint64) int {
 // opposite: it multiplies the collections in an overload (journal/overload.md).
 func computeNodeGCPercent(liveBytes, bytesPerSecond uint64) int {
 	headroom := bytesPerSecond * uint64(nodeCollectionInterval/time.Second)
-	return int(min(max(100*headroom/max(liveBytes, 1), minNodeGCPercent), maxNodeGCPercent))
+	liveBytes = max(liveBytes, 1)
+	return int(min(max(100*headroom, minNodeGCPercent*min(liveBytes, maxProportionalHeapSize))/liveBytes, maxNodeGCPercent))
 }
 
 // adaptGCPercent applies computePercent to the live heap and the allocation rate until ctx ends, unless GOGC is set.
@@ -53,15 +55,3 @@ func adaptGCPercent(ctx context.Context, computePercent func(liveBytes, bytesPer
 		}
 	}
 }
-
-// heapUsage holds sizes in bytes: of the objects that the last collection kept, of all objects, and of the collector's goal.
-type heapUsage struct{ live, allocated, goal uint64 }
-
-func readHeapUsage() heapUsage {
-	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
-	runtimemetrics.Read(samples)
-	return heapUsage{samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()}
-}
-
-// isCollectionNear reports whether two thirds of the headroom are used. The runtime starts no collection below 70%.
-func (u heapUsage) isCollectionNear() bool { return u.allocated >= u.live/3+u.goal/3*2 }

@@ -25,3 +25,7 @@ func TestGOGCIsNotOverridden(t *testing.T) {
 		return 0
 	})
 }
+
+func TestLargeCacheGetsNoProportionalHeadroom(t *testing.T) {
+	require.Equal(t, 15, computeNodeGCPercent(10<<30, 0))
+}

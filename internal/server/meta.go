@@ -18,6 +18,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/network/discovery"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -45,10 +46,12 @@ type metaServer struct {
 	firstOwnIndex atomic.Uint64
 
 	exitSignal
-	cluster      *config.Cluster
-	name         string
-	logger       *slog.Logger
-	keeper       *credentialKeeper
+	cluster *config.Cluster
+	name    string
+	logger  *slog.Logger
+	keeper  *credentialKeeper
+	// directory holds the list that this member has published.
+	directory    *discovery.Directory
 	clientMemory *transport.MemoryPool
 	// leaderlessSince is the last reading of Now at which the member knew a leader, or was reading its disk.
 	leaderlessSince atomic.Int64
@@ -57,6 +60,8 @@ type metaServer struct {
 	loop    eventLoop
 	member  *consensus.Member
 	service *meta.Service
+	// metas is the applied configuration.
+	metas []config.Meta
 	// term is nonzero while this member leads.
 	term uint64
 	// firstLeaderAt is when this process first knew a leader, or 0.
@@ -68,6 +73,9 @@ type metaServer struct {
 	lastConnection uint64
 	// subscribers maps each routing connection to its RoutingRequest.LeaderOnly.
 	subscribers map[*transport.Conn]bool
+	// listSubscribers holds the routing connections that have asked for member lists.
+	listSubscribers map[*transport.Conn]struct{}
+	encodedRoutes   routingCache
 }
 
 // RunMeta runs a metadata member until ctx ends or its disk fails.
@@ -76,7 +84,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	go adaptGCPercent(ctx, func(liveBytes, _ uint64) int { return computeGCPercent(liveBytes) })
 	s := &metaServer{
 		processClock: options.newClock(), cluster: cluster, name: options.Name, logger: options.Logger, exitSignal: make(exitSignal, 1),
-		nodeConns:   make(map[uint64]*transport.Conn),
+		nodeConns: make(map[uint64]*transport.Conn), listSubscribers: make(map[*transport.Conn]struct{}),
 		subscribers: make(map[*transport.Conn]bool), clientMemory: transport.NewMemoryPool(clientMemorySize),
 	}
 	s.contacts.heardAt = make(map[string]time.Duration)
@@ -91,25 +99,28 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	s.loop.flush = s.service.Flush
 	monitor := options.startMonitor(s, &s.loop, s.exitOnError)
 	defer monitor.stop()
-	s.keeper = monitor.keeper
+	s.keeper, s.directory = monitor.keeper, options.directory
 
 	raftListener := newConnListener(options.Listener.Addr())
-	addresses := make(map[string]string)
+	ownIndex, _ := cluster.FindMeta(options.Name)
 	raftConfig := consensus.Config{
-		ClusterID: cluster.ID, Name: options.Name, FS: options.FS, GetWallTime: s.GetWallTime,
+		ClusterID: cluster.ID, Name: options.Name, Address: cluster.Metas[ownIndex].Address, Locations: cluster.Metas, FS: options.FS, GetWallTime: s.GetWallTime,
 		Listener: raftListener, Restored: options.Restored, Logger: options.Logger, CountClients: s.contacts.getCount,
 		GetFirstOwnIndex: s.firstOwnIndex.Load, IsRebuild: metastate.IsRebuildCommand,
 		DecodeStamp: metastate.DecodeStamp, DecodeLeaderships: metastate.DecodeLeaderships,
-		Dial: func(ctx context.Context, name string) (net.Conn, error) {
-			return endpoint.Dial(ctx, name, addresses[name], transport.ChannelRaft)
+		Dial: func(ctx context.Context, name, address string) (net.Conn, error) {
+			return endpoint.Dial(ctx, name, address, transport.ChannelRaft)
 		},
 	}
-	for _, member := range cluster.Metas {
-		raftConfig.Members, addresses[member.Name] = append(raftConfig.Members, member.Name), member.Address
+	for _, member := range cluster.ListVoters() {
+		raftConfig.Members = append(raftConfig.Members, member.Name)
 	}
-	raftConfig.Address = addresses[options.Name]
 	var err error
-	s.loop.run(func() { s.member, err = consensus.Start(raftConfig, s) })
+	s.loop.run(func() {
+		if s.member, err = consensus.Start(raftConfig, s); err == nil {
+			s.updateMemberList()
+		}
+	})
 	if err != nil {
 		return err
 	}
@@ -129,11 +140,10 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	go s.loop.runTicks(running, reachCheckInterval, func() { s.contacts.updateCount(s.Now()) })
 	go s.watchReach(running)
 	go s.pollOwnIndex(running)
-	for _, member := range cluster.Metas {
-		go s.pollMemberClock(running, member.Name)
-	}
+	go s.loop.runTicks(running, memberListInterval, s.updateMemberList)
+	go s.directory.FollowEndpoints(running, func(ctx context.Context, member config.Meta) { s.pollMemberClock(ctx, member.Name) })
 	go s.loop.runTicks(running, routingKeepaliveInterval, func() {
-		s.PublishRoutes(&wire.RoutingReply{PartitionCount: len(s.service.GetState().Partitions)})
+		s.PublishRoutes(s.service.NewRoutingReply())
 	})
 	if options.Credential != nil {
 		go s.loop.runTicks(running, clientExpiryInterval, func() {
@@ -276,6 +286,7 @@ func (s *metaServer) SendNode(connection uint64, message wire.Message) {
 }
 
 func (s *metaServer) PublishRoutes(reply *wire.RoutingReply) {
+	s.encodedRoutes.noteUpdate(reply)
 	transport.Broadcast(maps.Keys(s.subscribers), reply)
 }
 
@@ -284,6 +295,7 @@ func (s *metaServer) serveNode(conn *transport.Conn, peerName string, credential
 	s.loop.run(func() {
 		s.lastConnection++
 		connection.ID, s.nodeConns[s.lastConnection] = s.lastConnection, conn
+		s.sendMemberList(conn, nil)
 		conn.Send(&wire.Redirect{Term: s.term})
 	})
 	// An emptied member stores a node's revocations before it takes the node's evidence. maintainCredential reports a failure.
@@ -311,17 +323,23 @@ func (s *metaServer) serveSubscriber(conn *transport.Conn) {
 	s.clientMemory.AddConn(conn)
 	receiveMessages(conn.Receive, &s.loop, func(message wire.Message) {
 		request, isRequest := message.(*wire.RoutingRequest)
-		switch {
+		switch known, isList := message.(*model.MemberList); {
+		case isList:
+			s.listSubscribers[conn] = struct{}{}
+			s.sendMemberList(conn, known)
 		case !isRequest:
 			conn.Close()
 		case request.LeaderOnly && s.term == 0:
 			s.redirectSubscriber(conn)
 		default:
 			s.subscribers[conn] = request.LeaderOnly
-			conn.Send(s.service.GetRoutes())
+			conn.Send(s.encodedRoutes.getMessage(s.service.GetRoutes()))
 		}
 	})
-	s.loop.run(func() { delete(s.subscribers, conn) })
+	s.loop.run(func() {
+		delete(s.subscribers, conn)
+		delete(s.listSubscribers, conn)
+	})
 }
 
 func (s *metaServer) redirectSubscriber(conn *transport.Conn) {

@@ -3,10 +3,13 @@ package server
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/discovery"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -45,9 +48,12 @@ func (link *metaLink) sendProbe(now time.Duration) {
 }
 
 // metaLinks keeps a node connected to every metadata member, and sends to the one that leads the highest
-// term. A new leader announces itself, so no timeout has to pass before a frozen one is left.
+// term. One that the newest member list lacks comes last, since it may lead a group on empty directories.
+// A new leader announces itself, so no timeout has to pass before a frozen one is left.
 type metaLinks struct {
 	server    *nodeServer
+	directory *discovery.Directory
+	// links holds those that are connected.
 	links     []*metaLink
 	leader    *metaLink
 	hasLeader atomic.Bool
@@ -55,19 +61,13 @@ type metaLinks struct {
 	probedAt  time.Duration
 }
 
-func newMetaLinks(server *nodeServer, members []config.Meta) *metaLinks {
-	links := &metaLinks{server: server}
-	for _, member := range members {
-		links.links = append(links.links, &metaLink{member: member})
-	}
-	return links
-}
-
 // start counts the links as background work, so that a stopping node waits until its last heartbeat is written.
-func (m *metaLinks) start(ctx context.Context) {
-	for _, link := range m.links {
-		m.server.work.Go(func() { m.maintainLink(ctx, link) })
-	}
+func (m *metaLinks) start(ctx context.Context, directory *discovery.Directory) {
+	m.directory = directory
+	m.server.work.Go(func() {
+		directory.FollowEndpoints(ctx, func(ctx context.Context, member config.Meta) { m.maintainLink(ctx, &metaLink{member: member}) })
+	})
+	go directory.SearchWhileLeaderless(ctx, m.hasLeader.Load)
 }
 
 func (m *metaLinks) maintainLink(ctx context.Context, link *metaLink) {
@@ -81,6 +81,8 @@ func (m *metaLinks) maintainLink(ctx context.Context, link *metaLink) {
 		} else if errors.Is(err, transport.ErrMismatch) {
 			m.server.endpoint.Logger.Error("cannot join the metadata member", "member", link.member.Name, "error", err)
 			interval = mismatchInterval
+		} else if m.hasLeader.Load() && !m.directory.IsListed(link.member) {
+			interval = mismatchInterval
 		} else if m.hasLeader.Load() {
 			interval = standbyInterval
 		}
@@ -90,9 +92,8 @@ func (m *metaLinks) maintainLink(ctx context.Context, link *metaLink) {
 
 func (m *metaLinks) serveLink(ctx context.Context, link *metaLink, conn *transport.Conn) {
 	defer context.AfterFunc(ctx, func() { conn.CloseAfterFlush(closeTimeout) })()
-	loop := &m.server.loop
-	loop.run(func() { link.conn = conn })
-	receiveMessages(exchangeRevocations(m.server.endpoint.Credential, conn, func() {}), loop, func(message wire.Message) {
+	m.server.run(func() { link.conn, m.links = conn, append(m.links, link) })
+	m.server.postMessages(exchangeRevocations(m.server.endpoint.Credential, conn, func() {}), func(message wire.Message) {
 		if link.heardAt = m.server.Now(); link.awaitsAnswer {
 			link.sendProbe(link.heardAt)
 		}
@@ -102,22 +103,38 @@ func (m *metaLinks) serveLink(ctx context.Context, link *metaLink, conn *transpo
 			}
 			return
 		}
-		if link == m.leader {
+		if list, isList := message.(*model.MemberList); isList {
+			m.directory.UpdateList(list)
+			m.selectLeader(nil)
+		} else if link == m.leader {
 			m.heardAt = m.server.Now()
 			m.server.node.HandleMetaMessage(message)
 		}
 	})
-	loop.run(func() {
-		link.conn = nil
+	m.server.run(func() {
+		link.conn, m.links = nil, slices.DeleteFunc(m.links, func(other *metaLink) bool { return other == link })
 		m.setTerm(link, 0)
 	})
 }
 
 func (m *metaLinks) setTerm(changed *metaLink, term uint64) {
+	changed.term = term
+	m.selectLeader(changed)
+}
+
+func (m *metaLinks) isPreferred(link, other *metaLink) bool {
+	if isListed := m.directory.IsListed(link.member); isListed != m.directory.IsListed(other.member) {
+		return isListed
+	}
+	return link.term > other.term
+}
+
+// selectLeader follows a new term of changed, or a new member list if that is nil.
+func (m *metaLinks) selectLeader(changed *metaLink) {
 	previous := m.leader
-	changed.term, m.leader = term, nil
+	m.leader = nil
 	for _, link := range m.links {
-		if link.term != 0 && (m.leader == nil || link.term > m.leader.term) {
+		if link.term != 0 && (m.leader == nil || m.isPreferred(link, m.leader)) {
 			m.leader = link
 		}
 	}
@@ -148,7 +165,7 @@ func (m *metaLinks) tick() {
 		m.leader.sendProbe(m.probedAt)
 	}
 	for _, link := range m.links {
-		if link != m.leader && link.conn != nil {
+		if link != m.leader {
 			link.sendProbe(m.server.Now())
 		}
 	}

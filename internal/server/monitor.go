@@ -11,6 +11,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/network/discovery"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/platform/metrics"
 )
@@ -28,7 +29,7 @@ type monitoredServer interface {
 // monitor implements metrics.Source. It stays off the event loop, which a replay holds, until replayed is set.
 type monitor struct {
 	server monitoredServer
-	loop   *eventLoop
+	loop   eventRunner
 	// credential and keeper are nil if the cluster has no credentials.
 	credential *credentials.Credential
 	keeper     *credentialKeeper
@@ -39,13 +40,17 @@ type monitor struct {
 
 // startMonitor serves the monitoring endpoints on p.Listener. It replaces p.Listener with a listener of the
 // connections that speak the Salvor protocol, which wait until the process accepts them.
-func (p *Process) startMonitor(server monitoredServer, loop *eventLoop, exitOnError func(error)) *monitor {
+func (p *Process) startMonitor(server monitoredServer, loop eventRunner, exitOnError func(error)) *monitor {
 	port := p.openFirstPort(exitOnError)
-	p.Listener = port.peerListener
+	p.Listener, p.directory = port.peerListener, discovery.NewDirectory(p.Cluster, p.Credential)
 	m := &monitor{server: server, loop: loop, credential: p.Credential}
 	mux := http.NewServeMux()
 	mux.Handle("/", metrics.NewHandler(m))
 	mux.Handle("POST "+api.PathView, newViewHandler(loop, server.captureView))
+	mux.Handle("POST "+api.PathMemberList, p.directory)
+	if storageNode, isNode := server.(*nodeServer); isNode {
+		mux.HandleFunc("POST "+api.PathTop, storageNode.newTopHandler(&m.replayed))
+	}
 	ctx, stopKeeper := context.WithCancel(context.Background())
 	if p.Credential != nil {
 		m.keeper = newCredentialKeeper(p)

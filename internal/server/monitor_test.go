@@ -84,7 +84,7 @@ func TestMetricsNeedAReaderAndMatchTheAlertsAndTheDocumentation(t *testing.T) {
 	} {
 		require.Contains(t, scraped, "\n"+sample+"\n")
 	}
-	documentation, err := os.ReadFile("../../docs/monitoring.md")
+	documentation, err := os.ReadFile("../../docs/reference/monitoring.md")
 	require.NoError(t, err)
 	for _, metric := range metrics.All {
 		require.Contains(t, scraped, "# TYPE "+metric.Name+" ")

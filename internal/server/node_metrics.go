@@ -2,7 +2,6 @@ package server
 
 import (
 	"cmp"
-	"sync/atomic"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
@@ -19,13 +18,15 @@ var statusLabels = [...]string{
 	wire.StatusDamaged:     "damaged",
 	wire.StatusUnknown:     "unknown",
 	wire.StatusInvalid:     "invalid",
+	wire.StatusForbidden:   "forbidden",
 }
 
 // nodeCounters counts what passes through a node's driver.
 type nodeCounters struct {
-	// responses is indexed by status. The event loop guards it.
-	responses           [len(statusLabels)]uint64
-	syncCount, syncTime atomic.Int64
+	// responses is indexed by status.
+	responses [len(statusLabels)]uint64
+	syncCount int64
+	syncTime  time.Duration
 }
 
 func (c *nodeCounters) countResponses(message wire.Message) {
@@ -36,11 +37,6 @@ func (c *nodeCounters) countResponses(message wire.Message) {
 			}
 		}
 	}
-}
-
-func (c *nodeCounters) countSync(start time.Time) {
-	c.syncCount.Add(1)
-	c.syncTime.Add(int64(time.Since(start)))
 }
 
 func (s *nodeServer) getState() metrics.State {
@@ -61,12 +57,16 @@ func (s *nodeServer) collectMetrics(snapshot *metrics.Snapshot) {
 	snapshot.Add(metrics.NodeBytesCopied, float64(summary.BytesCopied))
 	snapshot.Add(metrics.TableBytes, float64(summary.TableBytes))
 	snapshot.Add(metrics.NodeAlarms, float64(len(summary.Alarms)))
-	snapshot.Add(metrics.LogSyncs, float64(s.counters.syncCount.Load()))
-	snapshot.Add(metrics.LogSyncTime, time.Duration(s.counters.syncTime.Load()).Seconds())
+	snapshot.Add(metrics.LogSyncs, float64(s.counters.syncCount))
+	snapshot.Add(metrics.LogSyncTime, s.counters.syncTime.Seconds())
 	stats := cmp.Or(summary.Archive, &wire.ArchiveStats{})
 	snapshot.Add(metrics.ArchiveLag, time.Duration(stats.Lag).Seconds())
 	snapshot.Add(metrics.ArchiveRequests, float64(stats.RequestCount))
 	snapshot.Add(metrics.ArchiveBytes, float64(stats.UploadedBytes))
+	snapshot.Add(metrics.SlowRequests, float64(s.traffic.SlowLog.GetCount()))
+	for operation, histogram := range s.traffic.ListHistograms() {
+		snapshot.AddHistogram(metrics.RequestDuration, &histogram, operation)
+	}
 	for status, count := range s.counters.responses {
 		snapshot.Add(metrics.Requests, float64(count), statusLabels[status])
 	}

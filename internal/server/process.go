@@ -10,6 +10,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/network/discovery"
 	"github.com/pinecrest-freight/salvor/internal/network/resp"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
@@ -31,13 +32,18 @@ type Process struct {
 	// Descriptors comes from PlanDescriptors. The zero value is the budget under an ample limit.
 	Descriptors DescriptorBudget
 	Logger      *slog.Logger
+
+	// directory is set by startMonitor.
+	directory *discovery.Directory
 }
 
 // clientMemorySize bounds the buffers of a process's connections from Go clients and forwarding nodes.
 const clientMemorySize = 256 << 20
 
 func (p *Process) newRESPServer(endpoint *transport.Endpoint) *resp.Server {
-	return resp.NewServer(p.Cluster, endpoint, p.Name, p.getBudget().RESPCount)
+	server := resp.NewServer(p.Cluster, endpoint, p.Name, p.getBudget().RESPCount)
+	server.SetDirectory(p.directory)
+	return server
 }
 
 func (p *Process) newEndpoint() *transport.Endpoint {

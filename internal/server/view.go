@@ -15,7 +15,7 @@ import (
 type viewEncoder func() ([]byte, error)
 
 // newViewHandler serves api.PathView. It sends the header first, so a caller can tell a busy process from a silent one.
-func newViewHandler(loop *eventLoop, captureView func(*model.PartitionID) viewEncoder) http.HandlerFunc {
+func newViewHandler(loop eventRunner, captureView func(*model.PartitionID) viewEncoder) http.HandlerFunc {
 	return func(writer http.ResponseWriter, httpRequest *http.Request) {
 		request, err := decodeAdminRequest(writer, httpRequest)
 		if err != nil {
@@ -55,7 +55,7 @@ func (s *metaServer) observeMembers() {
 	if s.member.GetLeader() != "" || !s.member.IsLoaded() {
 		s.leaderlessSince.Store(int64(now))
 	}
-	for _, member := range s.cluster.Metas {
+	for _, member := range s.metas {
 		contact := meta.MemberContact{HeardAt: now, CurrentAt: now}
 		if peer := s.member.GetPeerContact(member.Name); member.Name != s.name {
 			contact = meta.MemberContact{HeardAt: now - time.Since(peer.HeardAt), CurrentAt: now - time.Since(peer.CurrentAt)}

@@ -14,16 +14,25 @@ type Operation uint8
 // Operations.
 const (
 	OperationGet Operation = iota + 1
-	// OperationExists is OperationGet without the value.
+	// OperationExists is OperationGet without the value. For a collection, Response.Value is its model.ValueType.
 	OperationExists
 	OperationSet
 	OperationDelete
-	// OperationScan lists up to Limit keys of Partition, in order, from Key (included) on.
+	// OperationScan lists up to Limit keys of Partition, in order, from Key (included) on. A Value of one byte
+	// selects the keys of that model.ValueType.
 	OperationScan
 	// OperationExpire gives a key that exists the expiry of its Options. One that has passed deletes the key.
 	OperationExpire
 	// OperationTimeToLive is OperationExists with Response.TimeToLive.
 	OperationTimeToLive
+	// OperationTransaction runs the model.Transaction that Value encodes. Key is one of its keys. Response.Value has the replies,
+	// unless the verdict is VerdictFails for a changed watch. Response.Decree is 0 if the commands have changed nothing, and
+	// Response.Found is set if an earlier transaction had the idempotency ID.
+	OperationTransaction
+	// OperationQuery is OperationTransaction for commands that only read.
+	OperationQuery
+	// OperationExport reads a page of a snapshot of Partition. Value is an ExportQuery. It needs model.BulkVersion.
+	OperationExport
 )
 
 // NoExpiry is the Response.TimeToLive of a key without an expiry.
@@ -31,8 +40,14 @@ const NoExpiry = -1
 
 // IsWrite reports whether the operation changes its key.
 func (o Operation) IsWrite() bool {
-	return o == OperationSet || o == OperationDelete || o == OperationExpire
+	return o == OperationSet || o == OperationDelete || o == OperationExpire || o == OperationTransaction
 }
+
+// HasKey reports whether the request concerns its Key, and not a whole partition.
+func (o Operation) HasKey() bool { return o != OperationScan && o != OperationExport }
+
+// HasTransaction reports whether the request's Value is a model.Transaction.
+func (o Operation) HasTransaction() bool { return o == OperationTransaction || o == OperationQuery }
 
 // MaxScanLimit is the highest Limit of a scan request.
 const MaxScanLimit = 1000
@@ -54,6 +69,8 @@ const (
 	StatusUnknown
 	// StatusInvalid is a malformed or oversized request.
 	StatusInvalid
+	// StatusForbidden is a request beyond the limits of the client's certificate. Earlier clients have none.
+	StatusForbidden
 )
 
 // LoneReplicaDetail explains the StatusReadOnly of a lone reader, and RouteReadOnly.
@@ -133,7 +150,7 @@ type Response struct {
 	Ballot model.Ballot
 	Decree model.Decree
 	Keys   [][]byte
-	// Overloaded, with StatusTryAgain, asks the client to send fewer requests at once.
+	// Overloaded, with StatusTryAgain, asks the client to send fewer requests at once. With StatusOK it asks an import for small batches.
 	Overloaded bool
 	// Expired, with StatusTryAgain, tells that a write arrived after its deadline.
 	Expired bool
@@ -204,4 +221,6 @@ type RoutingReply struct {
 	PartitionCount int
 	Nodes          []NodeAddress
 	Routes         []Route
+	// KeyHash is valid if PartitionCount is nonzero. A client from before model.KeyHashVersion refuses any but its own.
+	KeyHash model.KeyHash
 }

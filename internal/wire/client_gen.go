@@ -861,8 +861,8 @@ func (z RouteState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RoutingReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt(o, z.PartitionCount)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
 	for za0001 := range z.Nodes {
@@ -879,6 +879,11 @@ func (z *RoutingReply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Routes", za0002)
 			return
 		}
+	}
+	o, err = z.KeyHash.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "KeyHash")
+		return
 	}
 	return
 }
@@ -942,6 +947,14 @@ func (z *RoutingReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.KeyHash.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeyHash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -964,6 +977,7 @@ func (z *RoutingReply) Msgsize() (s int) {
 	for za0002 := range z.Routes {
 		s += z.Routes[za0002].Msgsize()
 	}
+	s += z.KeyHash.Msgsize()
 	return
 }
 

@@ -6,7 +6,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
-//msgp:vartuple PeerProbe PeerDelay HealthReport HealthCheck
+//msgp:vartuple PeerProbe PeerDelay HealthReport HealthCheck AbsenceStamp
 
 // Impairment is why a node that sends heartbeats should hold no role.
 type Impairment uint8
@@ -49,8 +49,9 @@ type HealthReport struct {
 	Heard []model.NodeID
 	// LoggedBytes counts the payloads that the node has appended to its log.
 	LoggedBytes int64
-	// Absences is that of the newest HealthCheck. A new leader adopts it.
-	Absences []PeerDelay
+	// Absences and AbsencesAt are those of the newest HealthCheck. A new leader adopts the newest that any node reports.
+	Absences   []PeerDelay
+	AbsencesAt AbsenceStamp
 }
 
 // HealthCheck is the leader's verdict on a node, and its request for further observations.
@@ -61,4 +62,18 @@ type HealthCheck struct {
 	Peers []model.NodeID
 	// Absences has how long each node has been down, impaired or without disk space. It needs model.AbsenceVersion.
 	Absences []PeerDelay
+	// AbsencesAt is zero unless Absences is complete, which it may be while empty.
+	AbsencesAt AbsenceStamp
+}
+
+// AbsenceStamp orders the lists of absences of all leaders.
+type AbsenceStamp struct {
+	// Term is that of a model.Revision, and Time the monotonic clock of its leader.
+	Term uint64
+	Time time.Duration
+}
+
+// IsAfter reports whether s is newer than other.
+func (s AbsenceStamp) IsAfter(other AbsenceStamp) bool {
+	return s.Term > other.Term || s.Term == other.Term && s.Time > other.Time
 }

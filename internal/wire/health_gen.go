@@ -8,10 +8,63 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z AbsenceStamp) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendDuration(o, z.Time)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AbsenceStamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = model.SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z AbsenceStamp) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *HealthCheck) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, uint8(z.Impairment))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Peers)))
 	for za0001 := range z.Peers {
@@ -32,6 +85,10 @@ func (z *HealthCheck) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendDuration(o, z.Absences[za0002].Delay)
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.AbsencesAt.Term)
+	o = msgp.AppendDuration(o, z.AbsencesAt.Time)
 	return
 }
 
@@ -124,6 +181,40 @@ func (z *HealthCheck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AbsencesAt")
+			return
+		}
+		for zb0006 > 0 {
+			z.AbsencesAt.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AbsencesAt", "Term")
+				return
+			}
+			if zb0006--; zb0006 == 0 {
+				break
+			}
+			z.AbsencesAt.Time, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AbsencesAt", "Time")
+				return
+			}
+			if zb0006--; zb0006 == 0 {
+				break
+			}
+			for ; zb0006 > 0; zb0006-- {
+				bts, err = model.SkipZeroField(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -146,14 +237,15 @@ func (z *HealthCheck) Msgsize() (s int) {
 	for za0002 := range z.Absences {
 		s += 1 + z.Absences[za0002].Node.Msgsize() + msgp.DurationSize
 	}
+	s += 1 + msgp.Uint64Size + msgp.DurationSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *HealthReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint8(o, uint8(z.Impairment))
 	o = msgp.AppendDuration(o, z.DiskDelay)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.RoundTrips)))
@@ -198,6 +290,10 @@ func (z *HealthReport) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendDuration(o, z.Absences[za0004].Delay)
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.AbsencesAt.Term)
+	o = msgp.AppendDuration(o, z.AbsencesAt.Time)
 	return
 }
 
@@ -400,6 +496,40 @@ func (z *HealthReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AbsencesAt")
+			return
+		}
+		for zb0010 > 0 {
+			z.AbsencesAt.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AbsencesAt", "Term")
+				return
+			}
+			if zb0010--; zb0010 == 0 {
+				break
+			}
+			z.AbsencesAt.Time, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AbsencesAt", "Time")
+				return
+			}
+			if zb0010--; zb0010 == 0 {
+				break
+			}
+			for ; zb0010 > 0; zb0010-- {
+				bts, err = model.SkipZeroField(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -430,6 +560,7 @@ func (z *HealthReport) Msgsize() (s int) {
 	for za0004 := range z.Absences {
 		s += 1 + z.Absences[za0004].Node.Msgsize() + msgp.DurationSize
 	}
+	s += 1 + msgp.Uint64Size + msgp.DurationSize
 	return
 }
 

@@ -2,7 +2,7 @@ package wire
 
 import "github.com/pinecrest-freight/salvor/internal/model"
 
-//msgp:vartuple MarkExchange MarkAssignment MarkReport GrantList
+//msgp:vartuple MarkExchange MarkAssignment MarkReport GrantList WitnessedSeal
 
 // MarkExchange is the part of a Replication that concerns remote marks.
 type MarkExchange struct {
@@ -11,6 +11,8 @@ type MarkExchange struct {
 	HolderRun model.RunID
 	// Stored is the receiver's newest mark that the sender's log has prepared.
 	Stored model.RemoteMark
+	// Content belongs to Mark.
+	Content model.MarkContent
 }
 
 // MarkAssignment is the part of an Assignment that concerns remote marks.
@@ -26,6 +28,8 @@ type MarkAssignment struct {
 // GrantList is every recorded grant of one holder.
 type GrantList struct {
 	Grants []model.GrantID
+	// KeyGrants lists those whose runs are in a write set, so that a loss report may need their keys. It needs model.MarkContentVersion.
+	KeyGrants []model.GrantID
 }
 
 // MarkReport is the part of a Heartbeat that concerns remote marks.
@@ -36,4 +40,12 @@ type MarkReport struct {
 	Suspects []model.GrantID
 	// Answers has one mark for each query.
 	Answers []model.RemoteMark
+	// WitnessedSeals is sent once. It needs model.MarkEvidenceVersion.
+	WitnessedSeals []WitnessedSeal
+}
+
+// WitnessedSeal makes the sender a late witness of the model.DiskProof of Partition that has Ballot.
+type WitnessedSeal struct {
+	Partition model.PartitionID
+	Ballot    model.Ballot
 }

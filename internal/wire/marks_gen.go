@@ -10,13 +10,21 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *GrantList) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Grants)))
 	for za0001 := range z.Grants {
 		o, err = z.Grants[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Grants", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KeyGrants)))
+	for za0002 := range z.KeyGrants {
+		o, err = z.KeyGrants[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KeyGrants", za0002)
 			return
 		}
 	}
@@ -53,6 +61,27 @@ func (z *GrantList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeyGrants")
+			return
+		}
+		if cap(z.KeyGrants) >= int(zb0003) {
+			z.KeyGrants = (z.KeyGrants)[:zb0003]
+		} else {
+			z.KeyGrants = make([]model.GrantID, zb0003)
+		}
+		for za0002 := range z.KeyGrants {
+			bts, err = z.KeyGrants[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeyGrants", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -70,6 +99,10 @@ func (z *GrantList) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Grants {
 		s += z.Grants[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.KeyGrants {
+		s += z.KeyGrants[za0002].Msgsize()
 	}
 	return
 }
@@ -98,15 +131,10 @@ func (z *MarkAssignment) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Held == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 1
-		o = append(o, 0x91)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Held.Grants)))
-		for za0003 := range z.Held.Grants {
-			o, err = z.Held.Grants[za0003].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Held", "Grants", za0003)
-				return
-			}
+		o, err = z.Held.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Held")
+			return
 		}
 	}
 	return
@@ -173,41 +201,10 @@ func (z *MarkAssignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Held == nil {
 				z.Held = new(GrantList)
 			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Held.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Held")
 				return
-			}
-			for zb0004 > 0 {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Held", "Grants")
-					return
-				}
-				if cap(z.Held.Grants) >= int(zb0005) {
-					z.Held.Grants = (z.Held.Grants)[:zb0005]
-				} else {
-					z.Held.Grants = make([]model.GrantID, zb0005)
-				}
-				for za0003 := range z.Held.Grants {
-					bts, err = z.Held.Grants[za0003].UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Held", "Grants", za0003)
-						return
-					}
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = model.SkipZeroField(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -238,10 +235,7 @@ func (z *MarkAssignment) Msgsize() (s int) {
 	if z.Held == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.ArrayHeaderSize
-		for za0003 := range z.Held.Grants {
-			s += z.Held.Grants[za0003].Msgsize()
-		}
+		s += z.Held.Msgsize()
 	}
 	return
 }
@@ -249,8 +243,8 @@ func (z *MarkAssignment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MarkExchange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Mark.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Mark")
@@ -264,6 +258,11 @@ func (z *MarkExchange) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Stored.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stored")
+		return
+	}
+	o, err = z.Content.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Content")
 		return
 	}
 	return
@@ -302,6 +301,14 @@ func (z *MarkExchange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Content.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Content")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -316,15 +323,15 @@ func (z *MarkExchange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MarkExchange) Msgsize() (s int) {
-	s = 1 + z.Mark.Msgsize() + z.HolderRun.Msgsize() + z.Stored.Msgsize()
+	s = 1 + z.Mark.Msgsize() + z.HolderRun.Msgsize() + z.Stored.Msgsize() + z.Content.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *MarkReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBool(o, z.IsEnabled)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Suspects)))
 	for za0001 := range z.Suspects {
@@ -339,6 +346,21 @@ func (z *MarkReport) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Answers[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Answers", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.WitnessedSeals)))
+	for za0003 := range z.WitnessedSeals {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.WitnessedSeals[za0003].Partition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "WitnessedSeals", za0003, "Partition")
+			return
+		}
+		o, err = z.WitnessedSeals[za0003].Ballot.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "WitnessedSeals", za0003, "Ballot")
 			return
 		}
 	}
@@ -404,6 +426,53 @@ func (z *MarkReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WitnessedSeals")
+			return
+		}
+		if cap(z.WitnessedSeals) >= int(zb0004) {
+			z.WitnessedSeals = (z.WitnessedSeals)[:zb0004]
+		} else {
+			z.WitnessedSeals = make([]WitnessedSeal, zb0004)
+		}
+		for za0003 := range z.WitnessedSeals {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WitnessedSeals", za0003)
+				return
+			}
+			for zb0005 > 0 {
+				bts, err = z.WitnessedSeals[za0003].Partition.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "WitnessedSeals", za0003, "Partition")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				bts, err = z.WitnessedSeals[za0003].Ballot.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "WitnessedSeals", za0003, "Ballot")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = model.SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -426,5 +495,70 @@ func (z *MarkReport) Msgsize() (s int) {
 	for za0002 := range z.Answers {
 		s += z.Answers[za0002].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.WitnessedSeals {
+		s += 1 + z.WitnessedSeals[za0003].Partition.Msgsize() + z.WitnessedSeals[za0003].Ballot.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *WitnessedSeal) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Partition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Partition")
+		return
+	}
+	o, err = z.Ballot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ballot")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WitnessedSeal) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Partition.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Partition")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Ballot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ballot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = model.SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *WitnessedSeal) Msgsize() (s int) {
+	s = 1 + z.Partition.Msgsize() + z.Ballot.Msgsize()
 	return
 }

@@ -38,6 +38,10 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[ArchiveProgress](),
 	reflect.TypeFor[HoldRequest](), reflect.TypeFor[HoldReply](), reflect.TypeFor[HeldLogRequest](), reflect.TypeFor[HeldLogReply](),
 	reflect.TypeFor[DeletionQuery](), reflect.TypeFor[DeletionReply](),
+	reflect.TypeFor[MarkSurvey](), reflect.TypeFor[MarkSurveyReply](),
+	reflect.TypeFor[model.MemberList](),
+	reflect.TypeFor[HolderPing](),
+	reflect.TypeFor[FeedRequest](), reflect.TypeFor[FeedResponse](),
 }
 
 // preencoded is a message with the result of AppendMessage.

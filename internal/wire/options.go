@@ -41,6 +41,8 @@ const (
 	VerdictUndecidable
 	// VerdictValueTooLarge means that the key's value exceeds Options.ReturnedSizeLimit.
 	VerdictValueTooLarge
+	// VerdictWrongType accompanies StatusInvalid if the request needs the value of a string, and the key is a collection.
+	VerdictWrongType
 )
 
 // ExpiryKind tells how a write sets its key's expiry.
@@ -82,6 +84,8 @@ func (o *Options) Validate(operation Operation) error {
 		return nil
 	case o.Condition > ConditionShortensExpiring || o.ExpiryKind > ExpiryKeep:
 		return fmt.Errorf("condition %d or expiry kind %d is unknown", o.Condition, o.ExpiryKind)
+	case operation.HasTransaction():
+		return fmt.Errorf("operation %d takes no options", operation)
 	case len(o.Expected) > model.MaxValueSize:
 		return fmt.Errorf("expected value has %d bytes, limit is %d", len(o.Expected), model.MaxValueSize)
 	case !operation.IsWrite() && (operation != OperationExists || o.ReturnsValue):

@@ -221,7 +221,7 @@ func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint64(o, z.MinLastRunEnd)
+	o = msgp.AppendBool(o, z.IsReadOnly)
 	return
 }
 
@@ -410,9 +410,9 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.MinLastRunEnd, bts, err = msgp.ReadUint64Bytes(bts)
+		z.IsReadOnly, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "MinLastRunEnd")
+			err = msgp.WrapError(err, "IsReadOnly")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -443,7 +443,7 @@ func (z *Register) Msgsize() (s int) {
 	} else {
 		s += z.ForeignRevision.Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.BoolSize
 	return
 }
 

@@ -25,7 +25,7 @@ type Prepare struct {
 	Offers []Offer
 	// Checkpoint replaces entries that the receiver lacks and that the primary no longer has.
 	Checkpoint *model.Manifest
-	// LiveSize accompanies Checkpoint. It estimates the size of the primary's tables after a full merge.
+	// LiveSize estimates the size of the primary's tables after a full merge, or is 0. It accompanies Checkpoint, Probe and changed Offers.
 	LiveSize int64
 }
 
@@ -51,6 +51,8 @@ type Ack struct {
 	Flush bool
 	// LowSpace asks that no merge is delayed.
 	LowSpace bool
+	// SpaceLevel is the sender's mergequeue.Space, or 0. It needs model.SpaceLevelVersion.
+	SpaceLevel uint8
 }
 
 // EntryRequest asks any holder for the entries after After, up to Through.

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Ack) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -54,6 +54,7 @@ func (z *Ack) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Flush)
 	o = msgp.AppendBool(o, z.LowSpace)
+	o = msgp.AppendUint8(o, z.SpaceLevel)
 	return
 }
 
@@ -188,6 +189,14 @@ func (z *Ack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SpaceLevel, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SpaceLevel")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -202,7 +211,7 @@ func (z *Ack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Ack) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize() + z.Ballot.Msgsize() + z.Since.Msgsize() + z.Prepared.Msgsize() + z.Received.Msgsize() + msgp.BoolSize + z.DamagedThrough.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Fetched) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Damaged) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Partition.Msgsize() + z.Ballot.Msgsize() + z.Since.Msgsize() + z.Prepared.Msgsize() + z.Received.Msgsize() + msgp.BoolSize + z.DamagedThrough.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Fetched) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Damaged) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
@@ -818,21 +827,9 @@ func (z *Replication) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0005 := range z.Latencies {
 		o = msgp.AppendInt64(o, z.Latencies[za0005])
 	}
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Marks.Mark.MarshalMsg(o)
+	o, err = z.Marks.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Marks", "Mark")
-		return
-	}
-	o, err = z.Marks.HolderRun.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Marks", "HolderRun")
-		return
-	}
-	o, err = z.Marks.Stored.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Marks", "Stored")
+		err = msgp.WrapError(err, "Marks")
 		return
 	}
 	return
@@ -960,44 +957,10 @@ func (z *Replication) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Marks.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Marks")
 			return
-		}
-		for zb0007 > 0 {
-			bts, err = z.Marks.Mark.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Marks", "Mark")
-				return
-			}
-			if zb0007--; zb0007 == 0 {
-				break
-			}
-			bts, err = z.Marks.HolderRun.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Marks", "HolderRun")
-				return
-			}
-			if zb0007--; zb0007 == 0 {
-				break
-			}
-			bts, err = z.Marks.Stored.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Marks", "Stored")
-				return
-			}
-			if zb0007--; zb0007 == 0 {
-				break
-			}
-			for ; zb0007 > 0; zb0007-- {
-				bts, err = model.SkipZeroField(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1032,6 +995,6 @@ func (z *Replication) Msgsize() (s int) {
 	for za0004 := range z.EntryReplies {
 		s += z.EntryReplies[za0004].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Latencies) * (msgp.Int64Size)) + 1 + z.Marks.Mark.Msgsize() + z.Marks.HolderRun.Msgsize() + z.Marks.Stored.Msgsize()
+	s += msgp.ArrayHeaderSize + (len(z.Latencies) * (msgp.Int64Size)) + z.Marks.Msgsize()
 	return
 }

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/pinecrest-freight/salvor/internal/model"
+import (
+	"math"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
 
 //msgp:vartuple NodeStats PartitionBytes PartitionList PartialCopy WriteRate RebuildReport Budget
 
@@ -69,6 +73,15 @@ type RebuildReport struct {
 	PartialCopies []PartialCopy
 	// WriteRates covers the partitions of which the node is the lone reader, about once a second.
 	WriteRates []WriteRate
+	// Host is that of the node's line in its cluster file. It needs model.HostVersion.
+	Host string
+	// ReclaimableBytes is the part of the tables that counts as free space, since merges will free it. It needs model.SpaceLevelVersion.
+	ReclaimableBytes int64
+}
+
+// GetAvailableBytes returns the space that the node can give to new copies and to its reserve.
+func (r *RebuildReport) GetAvailableBytes() int64 {
+	return r.FreeBytes + min(r.ReclaimableBytes, math.MaxInt64-r.FreeBytes) // A file system may report unlimited space.
 }
 
 // Budget is the metadata leader's input to a node's rate controller.

@@ -481,8 +481,8 @@ func (z *PartitionList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RebuildReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		// array header, size 2
@@ -545,6 +545,8 @@ func (z *RebuildReport) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendFloat64(o, z.WriteRates[za0005].Rate)
 	}
+	o = msgp.AppendString(o, z.Host)
+	o = msgp.AppendInt64(o, z.ReclaimableBytes)
 	return
 }
 
@@ -825,6 +827,22 @@ func (z *RebuildReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Host, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Host")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReclaimableBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReclaimableBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -864,6 +882,7 @@ func (z *RebuildReport) Msgsize() (s int) {
 	for za0005 := range z.WriteRates {
 		s += 1 + z.WriteRates[za0005].Partition.Msgsize() + msgp.Float64Size
 	}
+	s += msgp.StringPrefixSize + len(z.Host) + msgp.Int64Size
 	return
 }
 

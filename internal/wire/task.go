@@ -123,6 +123,8 @@ type RecordDump struct {
 	StoredLastRunEnd uint64
 	// Marks lists the remote marks that the node holds.
 	Marks []model.RemoteMark
+	// EpochRuns has earlier runs that the disk continues. It is empty if Runs is.
+	EpochRuns []model.EpochRuns
 }
 
 // TaskReply is the state of a Task.

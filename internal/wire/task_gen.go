@@ -172,8 +172,8 @@ func (z *QuarantineItem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -281,6 +281,14 @@ func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Marks[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Marks", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EpochRuns)))
+	for za0004 := range z.EpochRuns {
+		o, err = z.EpochRuns[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "EpochRuns", za0004)
 			return
 		}
 	}
@@ -525,6 +533,27 @@ func (z *RecordDump) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EpochRuns")
+			return
+		}
+		if cap(z.EpochRuns) >= int(zb0005) {
+			z.EpochRuns = (z.EpochRuns)[:zb0005]
+		} else {
+			z.EpochRuns = make([]model.EpochRuns, zb0005)
+		}
+		for za0004 := range z.EpochRuns {
+			bts, err = z.EpochRuns[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EpochRuns", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -559,6 +588,10 @@ func (z *RecordDump) Msgsize() (s int) {
 	s += z.UnchangedRun.Msgsize() + msgp.Uint64Size + z.EarlierRuns.Msgsize() + z.ForgottenThrough.Msgsize() + z.Leaderships.Msgsize() + z.Disk.Msgsize() + z.Lineage.Msgsize() + z.HighestBallot.Msgsize() + z.StoredLastRun.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0003 := range z.Marks {
 		s += z.Marks[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.EpochRuns {
+		s += z.EpochRuns[za0004].Msgsize()
 	}
 	return
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/cli"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
+	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
 const (
@@ -46,13 +47,9 @@ func startCluster(t *testing.T, memberCount int) *cluster {
 
 func startClusterWithTLS(t *testing.T, memberCount int, hasTLS bool) *cluster {
 	t.Parallel()
-	created, err := local.Create(t.TempDir(), local.Options{
-		Nodes: 4, Racks: 4, Metas: memberCount, Partitions: 16, TLS: hasTLS, Foreground: true,
+	created := localtest.CreateCluster(t, local.Options{
+		Nodes: 4, Racks: 4, Metas: memberCount, Partitions: *partitionCount, TLS: hasTLS, Foreground: true,
 		Settings: config.Settings{LogSize: 32 << 20, MemoryTableSize: 4 << 20},
-	})
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		require.NoError(t, errors.Join(created.Kill("all"), os.RemoveAll(config.GetSharedMemoryDirectory(created.Config.ID))))
 	})
 	c := &cluster{created, t}
 	require.NoError(t, c.startAllProcesses())

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"net"
 	"os/exec"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
@@ -17,18 +19,23 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 )
 
-// lossyProxy replaces the reply to the first SET by the end of its connection.
+// lossyProxy replaces the reply to the first command named commandName by the end of its connection.
 type lossyProxy struct {
 	// addresses holds one address for each node, and portReplacer puts their ports into CLUSTER SLOTS.
 	addresses    []string
 	portReplacer *strings.Replacer
-	setCount     atomic.Int32
+	commandName  string
+	commandCount atomic.Int32
+	// hasTransientError is set once a node has answered with an error that a failover or a stall causes.
+	hasTransientError atomic.Bool
 }
+
+var transientErrorPattern = regexp.MustCompile(`(?m)^-(TRYAGAIN|UNKNOWN|READONLY|UNAVAILABLE)\b`)
 
 func getPort(address string) string { return address[strings.LastIndexByte(address, ':')+1:] }
 
-func startLossyProxy(t *testing.T, nodes []config.Node) *lossyProxy {
-	p := &lossyProxy{}
+func startLossyProxy(t *testing.T, nodes []config.Node, commandName string) *lossyProxy {
+	p := &lossyProxy{commandName: commandName}
 	var replacements []string
 	var listeners []net.Listener
 	for _, node := range nodes {
@@ -61,7 +68,7 @@ func (p *lossyProxy) serveConnection(client net.Conn, nodeAddress string) {
 		defer server.Close()
 		reader := redcon.NewReader(client)
 		for command, err := reader.ReadCommand(); err == nil; command, err = reader.ReadCommand() {
-			if bytes.EqualFold(command.Args[0], []byte("SET")) && p.setCount.Add(1) == 1 {
+			if bytes.EqualFold(command.Args[0], []byte(p.commandName)) && p.commandCount.Add(1) == 1 {
 				losesReply.Store(true)
 			}
 			_, _ = server.Write(command.Raw)
@@ -69,6 +76,9 @@ func (p *lossyProxy) serveConnection(client net.Conn, nodeAddress string) {
 	}()
 	buffer := make([]byte, 1<<16)
 	for size, err := server.Read(buffer); err == nil && !losesReply.Load(); size, err = server.Read(buffer) {
+		if transientErrorPattern.Match(buffer[:size]) {
+			p.hasTransientError.Store(true)
+		}
 		_, _ = client.Write([]byte(p.portReplacer.Replace(string(buffer[:size]))))
 	}
 }
@@ -92,7 +102,7 @@ func sendGoRedisWrite(t *testing.T, address, mode, resends string) (outcome stri
 	return "success"
 }
 
-// The settings are those of the column "Turn that off with" in docs/cluster-clients.md.
+// The settings are those of the column "Turn that off with" in docs/connect.md.
 func TestDocumentedSettingsPreventResends(t *testing.T) {
 	c := startClusterWithTLS(t, 1, false)
 	for _, variant := range []library{
@@ -121,9 +131,20 @@ func TestDocumentedSettingsPreventResends(t *testing.T) {
 	}
 }
 
-// sendWriteWithLostReply returns what the library reports, and how often it has sent the write.
+// sendWriteWithLostReply returns what the library reports, and how often it has sent the write, in the first attempt whose
+// only fault is the lost reply.
 func (c *cluster) sendWriteWithLostReply(t *testing.T, variant library, mode, resends string) string {
-	proxy := startLossyProxy(t, c.Config.Nodes)
+	for deadline := time.Now().Add(testTimeout); ; {
+		proxy := startLossyProxy(t, c.Config.Nodes, "SET")
+		result := sendWriteThroughProxy(t, proxy, variant, mode, resends)
+		if !proxy.hasTransientError.Load() {
+			return result
+		}
+		require.True(t, time.Now().Before(deadline), "a node has returned a transient error in every attempt")
+	}
+}
+
+func sendWriteThroughProxy(t *testing.T, proxy *lossyProxy, variant library, mode, resends string) string {
 	address := proxy.addresses[0]
 	var outcome string
 	if words := variant.commandLine; words == nil {
@@ -135,5 +156,5 @@ func (c *cluster) sendWriteWithLostReply(t *testing.T, variant library, mode, re
 		require.NoError(t, err)
 		outcome = strings.TrimSpace(string(output))
 	}
-	return fmt.Sprintf("%s after %d SET", outcome, proxy.setCount.Load())
+	return fmt.Sprintf("%s after %d SET", outcome, proxy.commandCount.Load())
 }

@@ -22,25 +22,39 @@ const (
 
 // layers lists the packages from the bottom up. A package imports only from earlier layers. Test files are exempt.
 var layers = [][]string{
-	{"model", "storage/vfs", "platform/sleep", "network/resolver", "platform/bufferpool", "platform/clock"},
-	{"wire"},
-	{"model/config", "meta/confirmation", "node/holder", "meta/detector", "meta/clustertime", "meta/recovery", "meta/placement", "storage/wal", "storage/table", "storage/quarantine", "meta/consensus"},
+	{"model", "storage/vfs", "platform/sleep", "platform/memory", "network/resolver", "platform/bufferpool", "platform/poller", "platform/clock"},
+	{"wire", "kv/transaction"},
+	{"kv/command", "model/config", "meta/confirmation", "node/holder", "meta/detector", "meta/recovery", "meta/placement", "storage/wal", "storage/table", "storage/quarantine", "meta/consensus"},
 	{"storage/archive", "api"},
-	{"storage/transfer", "storage/archive/objectstore", "network/credentials", "meta/rebuild", "meta/state"},
-	{"storage/scrub"},
+	{"storage/transfer", "storage/archive/objectstore", "network/credentials", "node/pacing", "meta/state"},
+	{"storage/scrub", "storage/mergequeue", "network/discovery"},
 	{"storage/engine"},
-	{"kv"},
-	{"node/component", "node/admission"},
+	{"kv", "node/snapshots"},
+	{"node/component", "node/admission", "node/outbox", "node/responder", "node/traffic"},
 	{"node/install", "node/lostblocks", "node/receipts"},
 	{"node/deletion"},
 	{"node/checkpoint"},
 	{"node/salvage"},
 	{"node/approval"},
 	{"node/replica", "network/transport", "operator/admin"},
-	{"node/backlog"},
-	{"node/archiver", "node/lineagelog", "operator/archives", "meta/planner", "meta/reconstruction", "meta/report"},
+	{"node/backlog", "node/feedsource", "feed"},
+	{"node/archiver", "node/lineagelog", "node/marks", "meta/markholders", "operator/archives", "meta/planner", "meta/reconstruction", "meta/report"},
+	// The components of the metadata leader, in the order of their construction.
+	{"meta/leadership"},
+	{"meta/members", "meta/routing", "meta/proposal"},
+	{"meta/liveness"},
+	{"meta/assignment", "meta/partitions", "meta/operation"},
+	{"meta/clustertime", "meta/definition", "meta/rereplication"},
+	{"meta/commit", "meta/archiveread"},
+	{"meta/reconfiguration"},
+	{"meta/bootstrap"},
+	{"meta/registration"},
+	{"meta/status"},
+	{"meta/diagnosis"},
+	{"meta/lossapproval", "meta/markproof", "meta/tasks", "meta/maintenance", "meta/restore"},
+	{"meta/planning"},
 	{"node", "meta", "network/router", "platform/metrics", "operator/triage"},
-	{"operator/observer", "operator/replay"},
+	{"operator/observer", "operator/replay", "operator/bulk"},
 	{"client", "network/resp", "operator/inspect", "operator/web"},
 	{"server"},
 	// No package above this line can use the tools that test it.
@@ -131,6 +145,6 @@ func TestProtocolReachesNoIO(t *testing.T) {
 		}
 	}
 	require.Subset(t, reached, []string{
-		"model", "wire", "node/replica", "meta/planner", "meta/reconstruction", "meta/state", "meta/recovery", "meta/placement", "meta/rebuild", "meta/detector", "meta/clustertime",
+		"model", "wire", "node/replica", "meta/planner", "meta/reconstruction", "meta/state", "meta/recovery", "meta/placement", "meta/rereplication", "node/pacing", "meta/detector", "meta/clustertime",
 	})
 }

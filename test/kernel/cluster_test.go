@@ -19,6 +19,7 @@ import (
 	"github.com/pinecrest-freight/salvor/client"
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
+	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
 var nodeNames = []string{"n0", "n1", "n2"}
@@ -49,14 +50,8 @@ func startCluster(t *testing.T, fileSystemType string) *cluster {
 	for _, name := range append([]string{"m0"}, nodeNames...) {
 		c.devices[name] = mountDevice(t, fileSystemType, filepath.Join(directory, name))
 	}
-	t.Cleanup(func() {
-		assert.NoError(t, c.Down())
-		for name := range c.devices {
-			if log, _ := os.ReadFile(c.GetLogFile(name)); t.Failed() {
-				t.Logf("log of %s:\n%s", name, log[max(0, len(log)-3000):])
-			}
-		}
-	})
+	localtest.PrintLogsOnFailure(t, directory)
+	t.Cleanup(func() { assert.NoError(t, c.Down()) })
 	c.startProcesses()
 	return c
 }

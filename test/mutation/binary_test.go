@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-const maxMutantMemory = 4 << 30
+const maxMutantMemory = 6 << 30
 
 var (
 	failedTest    = regexp.MustCompile(`--- FAIL: .*|^panic: .*`)
@@ -51,9 +51,10 @@ func (b testBinary) runUntilMatch(ctx context.Context, pattern *regexp.Regexp, a
 	command := exec.CommandContext(ctx, "sh", append([]string{"-c", script, b.path}, arguments...)...)
 	command.Dir = b.packageDirectory
 	// A fixed GOMAXPROCS makes the memory and the parallelism of a test independent of the core count.
+	// GOMEMLIMIT keeps garbage from exceeding maxMutantMemory.
 	// rapid would otherwise draw a random seed, minimize each counterexample, and store it in the source tree.
 	command.Env = append(os.Environ(), selectorVariable+"="+b.selectedRow, "TMPDIR="+temporaryDirectory,
-		"GOMAXPROCS=4", "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=0s", "RAPID_SEED=1")
+		"GOMAXPROCS=4", fmt.Sprint("GOMEMLIMIT=", maxMutantMemory/2), "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=0s", "RAPID_SEED=1")
 	pipe, err := command.StdoutPipe()
 	if err != nil {
 		return "", "", err

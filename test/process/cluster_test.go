@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/cli"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
+	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
 const (
@@ -54,6 +56,8 @@ func TestMain(m *testing.M) {
 type cluster struct {
 	*local.Cluster
 	t *testing.T
+	// lastOutputs maps each command line of runCommand to its last result, which a failed test prints.
+	lastOutputs sync.Map
 }
 
 // newCluster creates one member and three nodes, and starts none of them.
@@ -64,13 +68,15 @@ func newCluster(t *testing.T) *cluster {
 }
 
 func createCluster(t *testing.T, options local.Options) *cluster {
-	created, err := local.Create(t.TempDir(), options)
-	require.NoError(t, err)
+	c := &cluster{Cluster: localtest.CreateCluster(t, options), t: t}
 	t.Cleanup(func() {
-		require.NoError(t, created.Kill("all"))
-		require.NoError(t, os.RemoveAll(config.GetSharedMemoryDirectory(created.Config.ID)))
+		if t.Failed() {
+			for commandLine, output := range c.lastOutputs.Range {
+				t.Logf("last result of salvor %s at %s", commandLine, output)
+			}
+		}
 	})
-	return &cluster{created, t}
+	return c
 }
 
 func startCluster(t *testing.T) *cluster {

@@ -18,7 +18,7 @@ import (
 
 func (c *cluster) findKey(partition model.PartitionID, prefix string) string {
 	for index := 0; ; index++ {
-		if key := fmt.Sprint(prefix, index); model.PartitionForKey([]byte(key), c.Config.Partitions) == partition {
+		if key := fmt.Sprint(prefix, index); c.Config.GetKeyMap().FindPartition([]byte(key)) == partition {
 			return key
 		}
 	}

@@ -2,9 +2,11 @@ package process
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,17 +28,14 @@ func startZonedCluster(t *testing.T, zoneCount int) *cluster {
 func (c *cluster) runCommand(result any, arguments ...string) int {
 	command := exec.CommandContext(c.newContext(), os.Args[0], append(arguments, "--json", "--cluster", c.GetClusterFile())...)
 	output, err := command.Output()
+	c.lastOutputs.Store(strings.Join(arguments, " "), fmt.Sprintf("%s, %v: %.3000s", time.Now().Format(time.StampMilli), command.ProcessState, output))
 	require.NoError(c.t, json.Unmarshal(output, result), "salvor %v: %v: %s", arguments, err, output)
 	return command.ProcessState.ExitCode()
 }
 
-func (c *cluster) waitForStatus(isExpected func(*api.Status) bool) (status *api.Status) {
+func (c *cluster) waitForStatus(isExpected func(*api.Status) bool) *api.Status {
 	c.t.Helper()
-	require.Eventually(c.t, func() bool {
-		status = &api.Status{}
-		return c.runCommand(status, "status") == 0 && isExpected(status)
-	}, testTimeout, 50*time.Millisecond)
-	return status
+	return waitForCommand(c, 0, isExpected, "status")
 }
 
 func (c *cluster) checkStop(targets ...string) (check api.StopCheck) {
@@ -84,7 +83,7 @@ func TestDiagnosisWithoutAQuorum(t *testing.T) {
 	}
 	requireUnavailable := func(partition model.PartitionID) {
 		key := "key"
-		for model.PartitionForKey([]byte(key), c.Config.Partitions) != partition {
+		for c.Config.GetKeyMap().FindPartition([]byte(key)) != partition {
 			key += "x"
 		}
 		conn := c.dialAddress(c.Config.Nodes[1].ClientAddress)
@@ -128,7 +127,10 @@ func verifyQuorumWithFullMember(t *testing.T, isLeaderKilled bool) {
 	leader := c.waitForStatus(hasHealthyPartition).Leader
 	followers := local.ExcludeNames([]string{"m0", "m1", "m2"}, []string{leader})
 	require.NoError(t, c.Limit(local.Limits{DiskFreeBytes: new(int64(0))}, followers[0]))
-	c.requireSuccess(new(any), "settings", "set", "replace_after=11m")
+	// A state file that was being replaced at that time frees its sectors afterwards, so the first entries may still fit.
+	for index := range 8 {
+		c.requireSuccess(new(any), "settings", "set", fmt.Sprintf("replace_after=%dm", 11+index))
+	}
 	c.waitForStatus(func(status *api.Status) bool {
 		return slices.ContainsFunc(status.Conditions, func(condition api.Condition) bool { return condition.Subject == followers[0] })
 	})

@@ -3,7 +3,10 @@ package process
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -95,4 +98,45 @@ func TestLostWritesAreNamedReplayedAndPurged(t *testing.T) {
 	}
 	waitForCommand[any](c, 0, nil, "quarantine", "purge")
 	require.Empty(t, waitForCommand[api.QuarantineList](c, 0, nil, "quarantine", "list").Items)
+}
+
+func TestOneReplayCoversEveryApprovedPartition(t *testing.T) {
+	t.Parallel()
+	const partitionCount, keyCount = 12, 200
+	c := createCluster(t, local.Options{
+		Nodes: 3, Metas: 1, Partitions: partitionCount, Foreground: true, Settings: config.Settings{IsolationTimeout: 3 * time.Second},
+	})
+	require.NoError(t, c.Up(c.newContext()))
+	store, err := client.Open(t.Context(), c.GetClusterFile())
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, c.Kill("n2"))
+	for index := range keyCount {
+		c.executeRequest(store, client.Request{Operation: client.OperationSet, Key: fmt.Appendf(nil, "=%d", index), Value: []byte("lost")})
+	}
+	require.NoError(t, c.CutPower(fault.PowerCut{}, "n0", "n1"))
+	require.NoError(t, c.Start("n2"))
+	diagnosis := waitForCommand(c, 3, func(diagnosis *api.Diagnosis) bool {
+		return len(diagnosis.Partitions) == partitionCount && diagnosis.IsComplete() &&
+			!slices.ContainsFunc(diagnosis.Partitions, func(partition api.PartitionDiagnosis) bool { return len(partition.Survivors) != 1 })
+	}, "diagnose")
+	var approvals sync.WaitGroup
+	for _, partition := range diagnosis.Partitions {
+		approvals.Go(func() {
+			c.runCommand(new(any), "recover", "--partition", fmt.Sprint(partition.ID), "--accept-loss", partition.Loss.Token)
+		})
+	}
+	approvals.Wait()
+	require.NoError(t, c.Start("n0", "n1"))
+	c.waitForStatus(func(status *api.Status) bool { return status.Partitions.Healthy == partitionCount })
+
+	type replayedWrites struct{ Writes []struct{ Outcome string } }
+	waitForCommand(c, 0, func(result *replayedWrites) bool { return len(result.Writes) == keyCount }, "quarantine", "replay", "--all", "--dry-run")
+	table, err := exec.CommandContext(c.newContext(), os.Args[0], "quarantine", "replay", "--all", "--csv", "--cluster", c.GetClusterFile()).Output()
+	require.NoError(t, err)
+	for index := range keyCount {
+		key := fmt.Appendf(nil, "=%d", index)
+		require.Regexp(t, fmt.Sprintf(`\n%d,\\x3d%d,set,\d+,\w+,applied,\n`, store.PartitionForKey(key), index), string(table))
+		require.Equal(t, "lost", string(c.executeRequest(store, client.Request{Operation: client.OperationGet, Key: key}).Value))
+	}
 }

@@ -61,16 +61,17 @@ func (c *lineConn) runPipeline(commands ...[]string) (replies [][]string) {
 	return replies
 }
 
+// countChildren returns the number of replies that belong to the aggregate which line starts, or 0.
+func countChildren(line string) int {
+	length, _ := strconv.Atoi(line[1:])
+	return max(length, 0) * map[byte]int{'*': 1, '~': 1, '%': 2}[line[0]]
+}
+
 func (c *lineConn) readReply() (parts []string) {
 	for remainingCount := 1; remainingCount > 0; remainingCount-- {
 		line := c.readLine()
-		parts = append(parts, line)
-		switch length, _ := strconv.Atoi(line[1:]); {
-		case line[0] == '*':
-			remainingCount += max(length, 0)
-		case line[0] == '%':
-			remainingCount += 2 * length
-		case line[0] == '$' && length >= 0:
+		parts, remainingCount = append(parts, line), remainingCount+countChildren(line)
+		if length, _ := strconv.Atoi(line[1:]); line[0] == '$' && length >= 0 {
 			bulk := make([]byte, length+2)
 			_, err := io.ReadFull(c.reader, bulk)
 			require.NoError(c.t, err)
@@ -81,9 +82,9 @@ func (c *lineConn) readReply() (parts []string) {
 }
 
 // scanKeys returns the sorted keys that match pattern, or an error reply.
-func (c *lineConn) scanKeys(pattern string) (keys []string) {
+func (c *lineConn) scanKeys(pattern string, options ...string) (keys []string) {
 	for cursor := "0"; ; {
-		reply := c.runPipeline([]string{"SCAN", cursor, "MATCH", pattern, "COUNT", "100"})[0]
+		reply := c.runPipeline(append([]string{"SCAN", cursor, "MATCH", pattern, "COUNT", "100"}, options...))[0]
 		if len(reply) == 1 {
 			return reply
 		}

@@ -47,7 +47,7 @@ func (c *cluster) findDisagreement(page *webtest.Page) string {
 	}
 	printed := c.printReport("status") + c.printReport("diagnose") + c.printReport("diagnose", "--partition", "0")
 	shown := page.EvaluateExpression(`[
-		...[...counts.children].map((count) => count.textContent).filter((text) => text !== "0 damaged"),
+		...[...counts.querySelectorAll("span")].map((count) => count.textContent.replace("among them ", "")).filter((text) => text !== "0 damaged"),
 		...[...triage.querySelectorAll("tr")].filter((row) => row.cells[1].textContent === "unproven")
 			.map(({cells}) => [0, 1, 3, 2].map((index) => cells[index].textContent).join(" ")),
 		...[...partition.querySelectorAll("b, .fact, #timeline td")].map((element) => element.lastChild.textContent),

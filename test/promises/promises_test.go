@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -17,6 +18,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
 var (
@@ -44,7 +47,7 @@ type scenario struct {
 	isUpgrade bool
 	// keepsLogs prevents every flush, so that the logs hold all writes.
 	keepsLogs bool
-	// markHolders is the setting mark_holders. Empty selects 0 or 3 at random.
+	// markHolders is the setting mark_holders. Empty selects 0 or the default at random.
 	markHolders string
 	// upFlags are further flags of "salvor local up".
 	upFlags string
@@ -268,7 +271,7 @@ func runScenario(c *cluster, current scenario) {
 	c.stopLoad, c.logs = func() {}, map[string][]byte{}
 	defer finishScenario(c, current.name)
 	if !current.isUpgrade { // The previous binary lacks the setting.
-		c.requireExitCode(0, nil, "settings", "set", "mark_holders="+cmp.Or(current.markHolders, c.chooseOne("0", "3")))
+		c.requireExitCode(0, nil, "settings", "set", "mark_holders="+cmp.Or(current.markHolders, c.chooseOne("0", "6")))
 	}
 	c.requireSuccess("PUT", c.getKeys(), c.nodes...)
 	c.stopLoad = c.startLoad(current.receiptsOnly)
@@ -336,6 +339,10 @@ func finishScenario(c *cluster, name string) {
 	if !c.t.Failed() {
 		return
 	}
+	for _, file := range slices.Sorted(maps.Keys(c.logs)) {
+		c.t.Logf("%s:\n%s", file, localtest.FormatExcerpt(c.logs[file]))
+	}
+	c.t.Logf("commands:\n%s", localtest.FormatExcerpt(c.transcript.Bytes()))
 	files := c.logs
 	files["commands.log"] = c.transcript.Bytes()
 	files["record.json"], _ = json.Marshal(c.record) // Record types always encode.

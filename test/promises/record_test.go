@@ -1,9 +1,10 @@
 package promises
 
 import (
-	"hash/crc32"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 type outcome string
@@ -150,8 +151,16 @@ func (r *record) getAllOperations() []operation {
 	return operations
 }
 
+// getPartition implements the key hash slot as docs/reference/clients.md defines it, for a key without a hash tag.
 func (r *record) getPartition(key string) uint64 {
-	return uint64(crc32.ChecksumIEEE([]byte(key))) % r.PartitionCount
+	var checksum uint16
+	for _, character := range []byte(key) {
+		checksum ^= uint16(character) << 8
+		for range 8 {
+			checksum = checksum<<1 ^ checksum>>15*0x1021
+		}
+	}
+	return (uint64(checksum)%16384<<18 | xxh3.HashString(key)>>46) * r.PartitionCount >> 32
 }
 
 // getApprovals returns the approvals of one partition, oldest first.

@@ -141,10 +141,14 @@ func runBufferedWriteOfPausedNode(c *cluster) {
 	c.runLoadFor(1500, 1500)
 }
 
-// runRefusedTransaction requires an error for each command that a refused MULTI or SELECT governs. The record then
-// shows whether one was applied.
+// runRefusedTransaction requires an error for each command that a refused MULTI or SELECT governs, and QUEUED for each
+// one of a discarded transaction. The record then shows whether one was applied.
 func runRefusedTransaction(c *cluster) {
-	for _, scope := range [][2]string{{"MULTI", "EXEC"}, {"MULTI", "DISCARD"}, {"SELECT 1", "SELECT 0"}} {
+	for _, scope := range [][2]string{{"MULTI surplus", "EXEC"}, {"MULTI surplus", "DISCARD"}, {"SELECT 1", "SELECT 0"}, {"MULTI", "DISCARD"}} {
+		expectedType := byte('-')
+		if scope[0] == "MULTI" {
+			expectedType = '+'
+		}
 		node, keys := c.chooseNode(), c.addUniqueKeys(10)
 		c.requireSuccess("PUT", keys, node)
 		socket, err := dialNode(c.addresses[node])
@@ -156,9 +160,9 @@ func runRefusedTransaction(c *cluster) {
 			require.NoError(c.t, err)
 			return result
 		}
-		require.Equal(c.t, byte('-'), executeCommand(scope[0]).Type, "type of the reply to %s", scope[0])
+		require.Equal(c.t, expectedType, executeCommand(scope[0]).Type, "type of the reply to %s", scope[0])
 		for _, command := range []string{"SET " + keys[0] + " value", "PUT " + keys[1] + " value", "DEL " + keys[2], "GET " + keys[3]} {
-			assert.Equal(c.t, byte('-'), executeCommand(command).Type, "type of the reply to %s after %s", command, scope[0])
+			assert.Equal(c.t, expectedType, executeCommand(command).Type, "type of the reply to %s after %s", command, scope[0])
 		}
 		executeCommand(scope[1])
 		reads := newOperations("GET", keys)

@@ -1,3 +1,3 @@
-// Package runbook tests docs/runbook.md: it runs the commands of each section on a cluster of real processes,
-// with a binary that is installed outside the checkout.
+// Package runbook runs each section of docs/rehearsals.md on a cluster of real processes, with a binary that is installed
+// outside the checkout, and checks that the rehearsals cover the commands of docs/runbook.md and docs/operations.md.
 package runbook

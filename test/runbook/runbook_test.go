@@ -18,6 +18,7 @@ import (
 
 	// The tests build the binary. This import makes a change of its code invalidate their cached result.
 	_ "github.com/pinecrest-freight/salvor/internal/operator/cli"
+	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
 const (
@@ -47,7 +48,7 @@ type expectation struct {
 
 var expectations = map[string]expectation{
 	"Power event": {verification: checkHistory, patterns: []string{
-		`24 unproven 0 no copy is reachable`, `r0 0 0 \| n\d 0 0 r1 24 24`, `Recovered 24 partitions`, "`two_witnesses` [^#]* \\| 24 \\|",
+		`24 unproven 0 no copy is reachable`, `r0 0 0 24 \d+ \| n\d 0 0 \d+ \d+ r1 24 24`, `Recovered 24 partitions`, "`two_witnesses` [^#]* \\| 24 \\|",
 	}},
 	"Bad rolling restart": {verification: checkHistory, patterns: []string{
 		`6 unproven 0 only stale`, `> n2 \d+ committed .*without n2`,
@@ -65,9 +66,11 @@ var expectations = map[string]expectation{
 	"Review many losses":        {patterns: []string{`partition,impact,certainly_lost.* \d+,loses seconds,`, `At risk: 20 of 20 keys`}},
 	"Put lost writes back":      {verification: checkHistory, patterns: []string{`Dry run: nothing was written`, `applied [1-9]`, `Purged [1-9]`}},
 	"Replace a metadata member": {preparation: saveFirstOpening, verification: verifyHistoryWithout("m0") + checkHistory},
-	"Grow to five metadata members": {
-		preparation: saveFirstOpening, verification: verifyHistoryWithout("m0 m1") + checkHistory, patterns: []string{`n2 holds no role`}, hasLoad: true,
+	"Add, move or remove metadata members": {
+		preparation: saveFirstOpening, verification: verifyHistoryWithout("m1 m2") + checkHistory, hasLoad: true,
+		patterns: []string{`Voters: m0 m1 m2 m3 m4; the quorum is 3`, `Voters: m1 m2 m3 m4 m5; the quorum is 3`},
 	},
+	"Keep a metadata standby": {preparation: saveFirstOpening, verification: verifyHistoryWithout("m1") + checkHistory},
 }
 
 // verifyHistoryWithout returns commands that need the new members for a quorum, and for the partition's first event.
@@ -97,6 +100,14 @@ func runScript(t *testing.T, directory, script string) string {
 	return strings.Join(strings.Fields(string(text)), " ")
 }
 
+// createRehearsalDirectory returns the working directory of a script. The end of the test stops the script's cluster.
+func createRehearsalDirectory(t *testing.T) string {
+	directory := t.TempDir()
+	t.Cleanup(func() { runScript(t, directory, "salvor local down --dir rehearsal") })
+	localtest.PrintLogsOnFailure(t, filepath.Join(directory, "rehearsal"))
+	return directory
+}
+
 // installBinary puts a static salvor first on PATH.
 func installBinary(t *testing.T) {
 	directory := t.TempDir()
@@ -113,15 +124,14 @@ func installBinary(t *testing.T) {
 
 func TestInstalledBinary(t *testing.T) {
 	installBinary(t)
-	sections := readSections(t)
+	sections := readSections(t, "rehearsals.md")
 	setup := convertToScript(t, sections["Setup"])
 	delete(sections, "Setup")
 	require.Equal(t, slices.Sorted(maps.Keys(expectations)), slices.Sorted(maps.Keys(sections)))
 	for title, expected := range expectations {
 		t.Run(title, func(t *testing.T) {
 			t.Parallel()
-			directory := t.TempDir()
-			t.Cleanup(func() { runScript(t, directory, "salvor local down --dir rehearsal") })
+			directory := createRehearsalDirectory(t)
 			script := strings.Replace(convertToScript(t, sections[title]), "salvor load ", expected.preparation+"salvor load ", 1)
 			output := runScript(t, directory, setup+script+expected.verification)
 			for _, pattern := range expected.patterns {

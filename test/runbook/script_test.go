@@ -20,9 +20,9 @@ var (
 	listItemPattern  = regexp.MustCompile(`(?m)^ +- `)
 )
 
-// readSections returns the text under each second-level heading of the runbook.
-func readSections(t *testing.T) map[string]string {
-	markdown, err := os.ReadFile("../../docs/runbook.md")
+// readSections returns the text under each second-level heading of a page in docs.
+func readSections(t *testing.T, fileName string) map[string]string {
+	markdown, err := os.ReadFile("../../docs/" + fileName)
 	require.NoError(t, err)
 	sections := map[string]string{}
 	for _, section := range strings.Split(string(markdown), "\n## ")[1:] {

@@ -68,8 +68,7 @@ done
 
 // verifyRollingUpgrade upgrades under load, rolls back before the finalization, and is refused that afterwards.
 func verifyRollingUpgrade(t *testing.T, setup string) {
-	directory, oldVersion, newVersion := t.TempDir(), model.MaxClusterVersion, model.MaxClusterVersion+1
-	t.Cleanup(func() { runScript(t, directory, "salvor local down --dir rehearsal") })
+	directory, oldVersion, newVersion := createRehearsalDirectory(t), model.MaxClusterVersion, model.MaxClusterVersion+1
 	variables := fmt.Sprintf("next=%q old=%d new=%d\n", buildNextProgram(t), oldVersion, newVersion)
 	output := runScript(t, directory, setup+variables+rollingUpgradeScript+checkHistory)
 	require.Contains(t, output, "no process supports a higher one")

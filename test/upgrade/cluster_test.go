@@ -63,19 +63,6 @@ func (c *cluster) listProcesses() (names []string) {
 	return names
 }
 
-func (c *cluster) printLogsOnFailure() {
-	if !c.t.Failed() {
-		return
-	}
-	for _, name := range c.listProcesses() {
-		content, _ := os.ReadFile(filepath.Join(c.directory, name, "log")) // The process may not have started.
-		if index := bytes.Index(content, []byte("panic:")); index >= 0 {
-			content = content[:min(len(content), index+1000)]
-		}
-		c.t.Logf("end of the log of %s:\n%s", name, content[max(0, len(content)-1500):])
-	}
-}
-
 func (c *cluster) newCommand(arguments ...string) *exec.Cmd {
 	if arguments[0] == "local" {
 		arguments = slices.Concat(arguments, []string{"--dir", c.directory})

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
 func TestIncident67NodesWithFullDisksStartAsWitnessesAfterTheUpgrade(t *testing.T) {
@@ -15,7 +17,7 @@ func TestIncident67NodesWithFullDisksStartAsWitnessesAfterTheUpgrade(t *testing.
 	require.NoError(t, err)
 	c := &cluster{t: t, binary: buildBinary(t, "../.."), directory: extractArchive(t, archive)}
 	c.assignFreePorts()
-	t.Cleanup(c.printLogsOnFailure)
+	localtest.PrintLogsOnFailure(t, c.directory)
 	lockSharedMemory(t, golden)
 	t.Cleanup(func() { c.requireSuccess(nil, "local down") })
 	expected := c.readExpectation()

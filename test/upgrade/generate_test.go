@@ -14,6 +14,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
 var generatedCommit = flag.String("generate", "", "write the golden directories of this released commit")
@@ -50,7 +52,7 @@ func generateArchive(t *testing.T, binary string, golden goldenDirectory) []byte
 		expectation{Replies: replies{}, Outputs: map[string]any{}, OutputsBeforeApproval: map[string]any{}},
 	}
 	g.requireSuccess(nil, "local up --racks 3 --partitions %d --set isolation_timeout=5s %s", partitionCount, golden.flags)
-	defer g.printLogsOnFailure()
+	localtest.PrintLogsOnFailure(t, g.directory)
 	defer g.runCommand(nil, "local down")
 	// The members store addresses. On 127.0.0.1, an upgraded cluster would dial ports that another program may have.
 	g.requireSuccess(nil, "local down")

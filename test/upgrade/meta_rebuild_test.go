@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
 // The members of a released cluster have lost their disks, and the new binary is the first to start.
@@ -23,7 +25,7 @@ func TestForcedRebuildKeepsTheDataOfEachRelease(t *testing.T) {
 					require.NoError(t, os.RemoveAll(filepath.Join(c.directory, name, "data")))
 				}
 			}
-			t.Cleanup(c.printLogsOnFailure)
+			localtest.PrintLogsOnFailure(t, c.directory)
 			t.Cleanup(c.killProcesses)
 			c.startProcesses(createSharedMemoryDirectory(t))
 			c.waitForSuccess("meta rebuild --force")

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
 // objectStoreDirectory holds the cluster's archive in archivedDirectory.
@@ -54,7 +56,7 @@ func (c *cluster) requireRestoredReplies(expected replies) {
 	c.requireSuccess(nil, "archive verify --archive %s", c.getObjectStoreURL())
 	restored := &cluster{t: c.t, binary: c.binary, directory: c.t.TempDir()}
 	restored.requireSuccess(nil, "local up --nodes 3 --racks 3 --meta 1 --partitions %d", partitionCount)
-	defer restored.printLogsOnFailure()
+	localtest.PrintLogsOnFailure(restored.t, restored.directory)
 	defer restored.runCommand(nil, "local down")
 	restored.requireSuccess(nil, "restore --archive %s", c.getObjectStoreURL())
 	restored.requireReplies(expected)

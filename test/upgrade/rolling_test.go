@@ -16,6 +16,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
 var runsRollingUpgrade = flag.Bool("rolling", false, "run the rolling upgrade from commit "+lastRelease)
@@ -39,28 +41,35 @@ func TestRollingUpgrade(t *testing.T) {
 	oldBinaries := map[string]string{"released": buildBinary(t, sourceDirectory)}
 	makeDecoderStrict(t, sourceDirectory)
 	oldBinaries["strict"] = buildBinary(t, sourceDirectory)
+	t.Run("drill", func(t *testing.T) {
+		t.Parallel()
+		verifyDrillOfRelease(t, oldBinaries["released"], newBinary)
+	})
 	// Each order leaves old and new nodes under members of one program.
 	orders := map[string][]string{"members_first": {"m0", "m1", "m2", "n0", "n1"}, "nodes_first": {"n0", "n1"}}
+	// lastRelease has no remote marks by default. With them, the strict decoder also gets the messages to and from mark holders.
+	holderCounts := map[string]int{"released": 0, "strict": 3}
 	for variant, oldBinary := range oldBinaries {
 		for order, firstNames := range orders {
 			t.Run(variant+"/"+order, func(t *testing.T) {
 				t.Parallel()
-				startRollingCluster(t, oldBinary, newBinary).verifyUpgrade(firstNames)
+				startRollingCluster(t, oldBinary, newBinary, holderCounts[variant]).verifyUpgrade(firstNames)
 			})
 		}
 	}
 }
 
-func startRollingCluster(t *testing.T, oldBinary, newBinary string) *rollingCluster {
+func startRollingCluster(t *testing.T, oldBinary, newBinary string, holderCount int) *rollingCluster {
 	c := &rollingCluster{
 		cluster: &cluster{t: t, binary: oldBinary, directory: t.TempDir()}, oldBinary: oldBinary, newBinary: newBinary, expected: replies{},
 	}
-	c.requireSuccess(nil, "init --cluster %s --nodes 4 --racks 4 --partitions %d --set log_size=4MiB", c.getClusterFile(), partitionCount)
+	c.requireSuccess(nil, "init --cluster %s --nodes 4 --racks 4 --partitions %d --set log_size=4MiB --set mark_holders=%d",
+		c.getClusterFile(), partitionCount, holderCount)
 	withoutCredentials := regexp.MustCompile(`(?m)^credentials:.*\n`).ReplaceAllString(c.readClusterFile(), "")
 	c.writeClusterFile(strings.ReplaceAll(withoutCredentials, "127.0.0.1", goldenHost))
 	c.assignFreePorts()
 	c.sharedMemoryDirectory = createSharedMemoryDirectory(t)
-	t.Cleanup(c.printLogsOnFailure)
+	localtest.PrintLogsOnFailure(t, c.directory)
 	t.Cleanup(c.killProcesses)
 	c.startProcesses(c.sharedMemoryDirectory)
 	c.requireSuccess(nil, "bootstrap")

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
 func TestGoldenDirectoriesOpenWhole(t *testing.T) {
@@ -45,7 +47,7 @@ func verifyRelease(t *testing.T, binary, commit string) {
 func startGoldenDirectory(t *testing.T, binary string, golden goldenDirectory, archive []byte) (c *cluster, restartProcesses func()) {
 	c = &cluster{t: t, binary: binary, directory: extractArchive(t, archive)}
 	c.assignFreePorts()
-	t.Cleanup(c.printLogsOnFailure)
+	localtest.PrintLogsOnFailure(t, c.directory)
 	if golden.isLocalCluster {
 		lockSharedMemory(t, golden)
 		t.Cleanup(func() { c.requireSuccess(nil, "local down") })

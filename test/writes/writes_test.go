@@ -18,6 +18,7 @@ import (
 	"github.com/pinecrest-freight/salvor/client"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
+	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
 const (
@@ -46,12 +47,10 @@ func buildExecutable(t *testing.T) string {
 }
 
 func startCluster(t *testing.T, executable string) *testCluster {
-	cluster, err := local.Create(filepath.Join(t.TempDir(), "cluster"), local.Options{
+	cluster := localtest.CreateCluster(t, local.Options{
 		Nodes: nodeCount, Racks: nodeCount, Partitions: partitionCount, Executable: executable, Foreground: true,
 		Settings: config.Settings{MemoryTableSize: 256 << 10}, // Checkpoints replace entries throughout a test.
 	})
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, cluster.Kill("all")); require.NoError(t, cluster.Down()) })
 	require.NoError(t, cluster.Up(t.Context()))
 	file, err := config.Load(cluster.GetClusterFile())
 	require.NoError(t, err)

@@ -79,7 +79,7 @@ func (t *Tracker) SetRoster(roster *model.Roster) {
 
 // isUsable reports whether h is alive and has not failed. It forgets a run that another has replaced.
 func (t *Tracker) isUsable(h *holder) bool {
-	run := t.host.GetRun(h.name)
+	run := t.host.GetLiveRun(h.name)
 	if run != 0 && run != h.run {
 		*h = holder{name: h.name, run: run}
 	}
@@ -122,7 +122,7 @@ func (t *Tracker) checkHolders() {
 	t.nextCheckAt = t.now + slowTimeout
 	replaceableCount := t.roster.Current.Quorum / 2
 	for _, h := range t.holders {
-		if h.state == holderIdle || t.host.GetRun(h.name) != h.run {
+		if h.state == holderIdle || t.host.GetLiveRun(h.name) != h.run {
 			continue
 		}
 		switch wait := t.now - h.awaitedSince; {
@@ -140,7 +140,7 @@ func (t *Tracker) checkHolders() {
 
 // HandleReconnect repeats the requests that the named node's previous connection may have lost.
 func (t *Tracker) HandleReconnect(now time.Duration, name string) {
-	if found := t.byName[name]; found != nil && found.state != holderIdle && t.host.GetRun(name) == found.run {
+	if found := t.byName[name]; found != nil && found.state != holderIdle && t.host.GetLiveRun(name) == found.run {
 		t.now, found.awaitedSince = now, now
 		t.repeatRequests(found)
 	}

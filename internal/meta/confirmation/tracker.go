@@ -23,11 +23,11 @@ const maxDegradedEntryCount = 4096
 
 // Host is the leader. No method blocks or calls back into the Tracker.
 type Host interface {
-	// GetRun returns the named node's run whose registration is the last committed one, or 0 unless that run is alive.
-	GetRun(name string) model.RunID
+	// GetLiveRun returns the named node's run whose registration is the last committed one, or 0 unless that run is alive.
+	GetLiveRun(name string) model.RunID
 	// IsDiskUnusable reports whether the node has found its disk to be full or stalled.
 	IsDiskUnusable(name string) bool
-	// SendRequest sends to the result of GetRun. It may lose the request.
+	// SendRequest sends to the result of GetLiveRun. It may lose the request.
 	SendRequest(name string, request *wire.HoldRequest)
 	// EncodeSnapshot later calls done with the state at a committed revision that is not before minRevision.
 	EncodeSnapshot(minRevision model.Revision, done func(model.HeldSnapshot, []byte))
@@ -70,6 +70,11 @@ func (t *Tracker) MayAssign(name string, revision model.Revision) bool {
 	}
 	found := t.byName[name]
 	return t.IsReleased(revision) && (found == nil || t.isOverflowing() || !t.isUsable(found) || t.holdsThrough(found, revision))
+}
+
+// IsEpochHeld reports whether a node is known to have a snapshot of the current epoch. A rebuild omits an epoch without one.
+func (t *Tracker) IsEpochHeld() bool {
+	return t.tail.confirmed != model.Revision{} || slices.ContainsFunc(t.holders, t.snapshot.isHeldBy)
 }
 
 // Advance sends what the selected holders lack, and releases the entries that await nothing else.
@@ -169,7 +174,7 @@ func (t *Tracker) listUsableNodes() []string { return listNames(t.holders, t.isU
 
 // GetFailure returns why the named node, which is alive, is not usable, or "".
 func (t *Tracker) GetFailure(name string) string {
-	if found := t.byName[name]; found != nil && found.run == t.host.GetRun(name) {
+	if found := t.byName[name]; found != nil && found.run == t.host.GetLiveRun(name) {
 		return found.failure
 	}
 	return ""

@@ -37,8 +37,8 @@ func newFixture(nodeCount, rackCount int) *fixture {
 	return f
 }
 
-func (f *fixture) GetRun(name string) model.RunID { return f.runs[name] }
-func (f *fixture) IsDiskUnusable(string) bool     { return false }
+func (f *fixture) GetLiveRun(name string) model.RunID { return f.runs[name] }
+func (f *fixture) IsDiskUnusable(string) bool         { return false }
 
 func (f *fixture) SendRequest(name string, request *wire.HoldRequest) {
 	f.requests[name] = append(f.requests[name], request)

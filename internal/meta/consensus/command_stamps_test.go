@@ -12,6 +12,7 @@ import (
 
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
 // runInSerialBubble is synctest.Test with GOMAXPROCS 1, so t must not be parallel. Go 1.26 runs all timers of a bubble in
@@ -112,7 +113,7 @@ func TestCommandOfAPeerIsComparedWithTheCommittedLog(t *testing.T) {
 }
 
 func TestSnapshotOfTheMetadataHoldsExactlyItsCommands(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		state, term, rebuildIndex := &metastate.State{}, uint64(2), uint64(0)
 		stamps, electedTerms := map[uint64]uint64{}, map[uint64]uint64{}
 		kinds := rapid.SliceOfN(rapid.SampledFrom([]string{"command", "election", "rebuild"}), 1, 30).Draw(t, "kinds")

@@ -39,8 +39,9 @@ type commitBarrier struct {
 	timeout  time.Duration
 	// isSkipped is set once no entry awaits the saves.
 	isSkipped bool
-	// members is indexed as Config.Members.
-	members []saveProgress
+	// members holds the servers of the configuration in which the leadership began, in the order of serverIDs.
+	members   []saveProgress
+	serverIDs []string
 }
 
 type saveProgress struct {
@@ -55,20 +56,27 @@ func newCommitBarrier(ctx context.Context, memberCount int, getCommitted func() 
 	return b
 }
 
-// startCommitBarrier has every member save the commits of l until that ends.
 func (i *instance) startCommitBarrier(l *leadership) *commitBarrier {
-	b := newCommitBarrier(l.ctx, len(i.config.Members), func() position {
+	servers := i.getConfiguration().Servers
+	b := newCommitBarrier(l.ctx, len(servers), func() position {
 		if entry := new(raft.Log); i.log.GetLog(i.raft.CommitIndex(), entry) == nil && entry.Term == l.term {
 			return getPosition(entry)
 		}
 		return position{}
 	})
-	for index, name := range i.config.Members {
-		i.goroutines.Go(func() {
-			b.runSaves(&b.members[index], func(committed position) (bool, error) { return i.requestSave(name, committed) })
-		})
+	for _, element := range servers {
+		b.serverIDs = append(b.serverIDs, element.ID)
 	}
 	return b
+}
+
+// followCommits has the server id save each commit until the leadership ends. No entry awaits a server that was added meanwhile.
+func (i *instance) followCommits(b *commitBarrier, id string) {
+	progress := &saveProgress{}
+	if index := slices.Index(b.serverIDs, id); index >= 0 {
+		progress = &b.members[index]
+	}
+	b.runSaves(progress, func(committed position) (bool, error) { return i.requestSave(id, committed) })
 }
 
 func (b *commitBarrier) wakeWaiters() {
@@ -148,12 +156,15 @@ func (b *commitBarrier) runSaves(member *saveProgress, save func(position) (isSa
 	}
 }
 
-// requestSave has the named member save that committed, an entry of the current term, is committed.
-func (i *instance) requestSave(name string, committed position) (isSaved bool, err error) {
-	if name == i.config.Name {
+// requestSave has the server id save that committed, an entry of the current term, is committed.
+func (i *instance) requestSave(id string, committed position) (isSaved bool, err error) {
+	peer, found := i.getConfiguration().findServer(id)
+	if !found {
+		return true, nil
+	} else if id == i.getServerID() {
 		return i.saveCommit(committed)
 	}
-	return i.sendTaggedAppend(name, saveCommitTag, committed.Term, committed)
+	return i.sendTaggedAppend(peer, saveCommitTag, committed.Term, committed)
 }
 
 // saveCommit saves that committed was committed in its own term. isSaved is false while the log lacks that entry.

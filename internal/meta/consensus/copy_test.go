@@ -26,7 +26,7 @@ func prepareCopy(t *testing.T) *copiedGroup {
 	c.moved.replaceFiles("m0", c.original.readDirectory("m0"), fileNames...)
 	c.moved.start("m2")
 	c.copyConfig = c.moved.createConfig("m0")
-	c.copyConfig.Dial = func(ctx context.Context, peer string) (net.Conn, error) {
+	c.copyConfig.Dial = func(ctx context.Context, peer, _ string) (net.Conn, error) {
 		return map[string]*testGroup{"m1": c.original, "m2": c.moved}[peer].dial(ctx, "copy", peer)
 	}
 	return c

@@ -30,7 +30,7 @@ func createFiles(t *testing.T) *fault.Disk {
 	disk := newDisk()
 	s := loadValidStorage(t, disk)
 	require.NoError(t, appendCommand(s))
-	require.NoError(t, s.snapshots.write(snapshot{s.log.getLast(), getSnapshotData(2)}))
+	require.NoError(t, s.snapshots.write(snapshot{position: s.log.getLast(), data: getSnapshotData(2)}))
 	require.NoError(t, s.log.DeleteRange(1, 2))
 	for range 3 {
 		require.NoError(t, appendCommand(s))

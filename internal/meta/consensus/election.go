@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -77,7 +78,7 @@ func (i *instance) admitPreVote(request *raft.RequestPreVoteRequest) bool {
 	last := position{Term: request.LastLogTerm, Index: request.LastLogIndex}
 	order := comparePositions(last, i.log.getLast())
 	isCampaigning := i.raft.State() == raft.Candidate && i.isEligible()
-	if !i.mayVoteFor(last) || isCampaigning && order == 0 && i.config.Name < string(request.ID) && request.Term >= i.state.term.Load() {
+	if !i.mayVoteFor(last) || isCampaigning && order == 0 && i.getServerID() < string(request.ID) && request.Term >= i.state.term.Load() {
 		return false
 	}
 	if order >= 0 && i.GetLeader() == "" {
@@ -86,13 +87,34 @@ func (i *instance) admitPreVote(request *raft.RequestPreVoteRequest) bool {
 	return true
 }
 
+// replaceCandidateID makes the library judge a candidate by its log alone. It would refuse one whose promotion this log
+// lacks, although the two may be the only quorum that remains. It stores the vote under the header's address.
+func (i *instance) replaceCandidateID(header *raft.RPCHeader) {
+	header.ID = []byte(i.getConfiguration().listVoters()[0].ID)
+}
+
+// voteStore refuses the own vote of a member below its floor. A sole voter, which a member that replays its lost
+// entries may be for a moment, would otherwise be elected without any RPC.
+type voteStore struct {
+	*stateStore
+	member *Member
+}
+
+func (s voteStore) Set(key, candidate []byte) error {
+	if string(candidate) == s.member.getServerID() && s.member.isBelowFloor() {
+		return fmt.Errorf("server %s is catching up", candidate)
+	}
+	return s.stateStore.Set(key, candidate)
+}
+
 // RequestPreVote retries until the peer grants the pre-vote or the campaign ends. The peer may be
 // starting, or may notice the loss of the leader slightly later.
 func (t transport) RequestPreVote(
-	id raft.ServerID, peer raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse,
+	id raft.ServerID, _ raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse,
 ) error {
 	i := t.instance
 	<-i.started
+	peer := i.getTarget(i.findPeer(id))
 	ctx, cancel := context.WithTimeout(i.ctx, 2*electionTimeout)
 	defer cancel()
 	mayCampaign := func() bool { return i.isEligible() && time.Since(*i.lastDeferral.Load()) > deferralTimeout }
@@ -116,11 +138,11 @@ func (m *Member) handOver() {
 	ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
 	defer cancel()
 	current := m.pollPeers(ctx, handoverTimeout/4)
-	if current.countAnswers(hasJoined) < m.quorumSize {
+	if !m.getConfiguration().hasQuorum(func(id string) bool { return current.answers[id].HasJoined }) {
 		return
 	}
-	successor := slices.MaxFunc(m.peers, func(a, b string) int {
-		return comparePositions(current.answers[a].Last, current.answers[b].Last)
+	successor := slices.MaxFunc(m.listOtherVoters(), func(a, b server) int {
+		return comparePositions(current.answers[a.ID].Last, current.answers[b.ID].Last)
 	})
 	m.requestCampaign(ctx, successor)
 }

@@ -22,7 +22,7 @@ type position struct {
 	Index uint64
 }
 
-// initialPosition is the entry that holds the configured membership. Every member creates it identically.
+// initialPosition is the entry that holds the founders. No member stores or sends it.
 var initialPosition = position{Term: 1, Index: 1}
 
 func getPosition(entry *raft.Log) position {

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/hashicorp/raft"
@@ -11,7 +10,7 @@ import (
 // A majority that is restored from images of its current runs has valid disks, and commits new entries at the indexes of
 // those that it has lost. Raft would then overwrite or, if the terms coincide, extend the log of an intact member. So each
 // member keeps its committed position, and no two members whose committed entries differ exchange an entry. Neither can
-// tell which log is the right one, so the whole group stops, unless a growth or a rebuild has superseded one log.
+// tell which log is the right one, so the whole group stops, unless a rebuild has superseded one log.
 
 const forkAdvice = "members have committed different entries, because a majority was restored from old images; " +
 	"stop every member, move its data directory away, and rebuild the metadata"
@@ -33,7 +32,7 @@ func (s storage) findEntryID(index uint64) (id entryID, found bool) {
 	var entry raft.Log
 	if s.log.GetLog(index, &entry) != nil {
 		return entryID{}, false
-	} else if entry.Type == raft.LogConfiguration { // It stands for the last entry of a snapshot.
+	} else if entry.Type == raft.LogConfiguration { // It may stand for the last entry of a snapshot.
 		return entryID{Position: getPosition(&entry)}, true
 	}
 	return getEntryID(&entry), true
@@ -105,7 +104,7 @@ func (m *Member) recordUnappliedRebuilds(committedIndex uint64) {
 func (m *Member) checkHistory(peer string, status peerStatus) bool {
 	isComparable := m.isRecordable(status) && m.state.getSaved().Disk == diskValid
 	hasConflict := isComparable && (status.IsForked || m.hasOtherHistory(status))
-	order := cmp.Or(len(m.state.getSaved().Members)-status.StoredMemberCount, comparePositions(*m.state.rebuild.Load(), status.Rebuild))
+	order := comparePositions(*m.state.rebuild.Load(), status.Rebuild)
 	switch {
 	case !hasConflict || order > 0:
 	case order < 0:

@@ -126,12 +126,12 @@ func TestAppendNeverReplacesACommittedEntry(t *testing.T) {
 // restoreFromBeforeGrowth returns a group of five in which the stopped m0 and m1 have disks from before the growth, and
 // a function that starts them with the members of that time.
 func restoreFromBeforeGrowth(t *testing.T) (g *testGroup, startRestored func(...string)) {
-	g = startSimulatedGroup(t, 3)
+	g = startChangeableGroup(t, 3)
 	oldNames := g.names
 	g.kill(oldNames...)
 	images := g.readDirectories()
-	g.addTwoMembers()
 	g.start(g.names...)
+	g.addMembers("m3", "m4")
 	g.commit("with five members")
 	g.waitForConvergence()
 	g.kill("m0", "m1")
@@ -153,6 +153,27 @@ func TestMembersFromBeforeTheGrowthAreStale(t *testing.T) {
 			waitUntil(t, "the disk of "+name+" is stale", func() bool { return g.getProcess(name).state.getSaved().Disk == diskStale })
 		}
 		g.commit("without a second leader")
+	})
+}
+
+// A group that the previous release has grown stores no configuration, and an earlier image has fewer founders.
+func TestImageWithFewerFoundersIsStale(t *testing.T) {
+	runInSerialBubble(t, func(t *testing.T) {
+		g := startSimulatedGroup(t, 5)
+		g.kill("m0")
+		image := g.disks["m0"].Snapshot()
+		g.start("m0")
+		g.commit("with a later run")
+		g.waitForConvergence()
+		g.kill("m0")
+		g.disks["m0"].Restore(image)
+		g.setIsolated("m0", true)
+		g.start("m0")
+		restored := g.getProcess("m0")
+		waitUntil(t, "m0 has loaded its files", restored.isLoaded.Load)
+		require.NoError(t, restored.state.update(func(state *memberState) { state.Members = g.names[:3] }))
+		g.setIsolated("m0", false)
+		waitUntil(t, "the disk of m0 is stale", func() bool { return restored.state.getSaved().Disk == diskStale })
 	})
 }
 

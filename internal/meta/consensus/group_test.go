@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -16,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
@@ -49,20 +52,28 @@ type testGroup struct {
 	names  []string
 	disks  map[string]*fault.Disk
 	listen func(testing.TB) net.Listener
+	// replaceAfter is the argument of each started member's SetReplaceAfter.
+	replaceAfter time.Duration
 
 	mutex     sync.Mutex
 	processes map[string]testProcess
-	isolated  map[string]bool
-	streams   map[[2]string][]net.Conn
-	history   []string
-	leaders   map[uint64]string
-	logText   strings.Builder
+	// addresses holds the address of each member that has moved, and originals its process at the former one.
+	addresses map[string]string
+	originals map[string]testProcess
+	// changes receives a value, if it has room, before each change of the members.
+	changes  chan struct{}
+	isolated map[string]bool
+	streams  map[[2]string][]net.Conn
+	history  []string
+	leaders  map[uint64]string
+	logText  strings.Builder
 }
 
 func newGroup(t testing.TB, memberCount int) *testGroup {
 	g := &testGroup{
 		t: t, listen: listenOnLoopback, disks: map[string]*fault.Disk{}, processes: map[string]testProcess{},
 		isolated: map[string]bool{}, streams: map[[2]string][]net.Conn{}, leaders: map[uint64]string{},
+		addresses: map[string]string{}, originals: map[string]testProcess{},
 	}
 	for index := range memberCount {
 		g.names = append(g.names, fmt.Sprintf("m%d", index))
@@ -114,6 +125,12 @@ func (g *testGroup) recordLeader(term uint64, name string) {
 func (g *testGroup) Write(line []byte) (int, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if bytes.Contains(line, []byte("changing the metadata members")) {
+		select {
+		case g.changes <- struct{}{}:
+		default:
+		}
+	}
 	return g.logText.Write(line)
 }
 
@@ -214,9 +231,15 @@ func (*pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 func (g *testGroup) createConfig(name string) Config {
 	listener := g.listen(g.t)
 	g.t.Cleanup(func() { listener.Close() })
+	var locations []model.MetaMember
+	for _, member := range g.names {
+		locations = append(locations, g.getLocation(member))
+	}
 	return Config{
-		ClusterID: "test", Name: name, Address: name + ":7400", Members: g.names, FS: g.disks[name].FS(), Listener: listener,
-		Dial:   func(ctx context.Context, peer string) (net.Conn, error) { return g.dial(ctx, name, peer) },
+		ClusterID: "test", Name: name, Address: g.getLocation(name).Address, Members: g.names, Locations: locations, FS: g.disks[name].FS(), Listener: listener,
+		Dial: func(ctx context.Context, peer, address string) (net.Conn, error) {
+			return g.dialAddress(ctx, name, peer, address)
+		},
 		Logger: slog.New(slog.NewTextHandler(g, nil)).With("member", name),
 
 		IsRebuild: func(command []byte) bool { return string(command) == rebuildCommand },
@@ -225,10 +248,23 @@ func (g *testGroup) createConfig(name string) Config {
 	}
 }
 
+func (g *testGroup) getLocation(name string) model.MetaMember {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return model.MetaMember{Name: name, Address: cmp.Or(g.addresses[name], name+":7400")}
+}
+
 func (g *testGroup) dial(ctx context.Context, source, target string) (net.Conn, error) {
+	return g.dialAddress(ctx, source, target, "")
+}
+
+func (g *testGroup) dialAddress(ctx context.Context, source, target, address string) (net.Conn, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	process := g.processes[target]
+	if moved := g.addresses[target]; moved != "" && moved != address {
+		process = g.originals[target]
+	}
 	if process.Member == nil || process.ctx.Err() != nil || g.isolated[source] || g.isolated[target] {
 		return nil, fmt.Errorf("%s cannot reach %s", source, target)
 	}
@@ -263,6 +299,7 @@ func (g *testGroup) startWithConfig(config Config) {
 	machine := &testMachine{group: g, name: config.Name}
 	member, err := Start(config, machine)
 	require.NoError(g.t, err)
+	member.SetReplaceAfter(g.replaceAfter)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.processes[config.Name] = testProcess{member, machine}

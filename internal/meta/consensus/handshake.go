@@ -1,12 +1,14 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"slices"
 	"time"
@@ -27,15 +29,42 @@ type greeting struct {
 	Version   int
 	ClusterID string
 	Name      string
-	// Members must be equal on both sides, so that the quorums of a group and of its grown form never mix.
+	// ServerID is empty for a founder.
+	ServerID string `json:",omitempty"`
+	// Members holds the founders. It must be equal on both sides, unless one has a Configuration.
 	Members []string
-	// RecordedRun is the receiver's latest run that the sender knows, or zero.
+	// Configuration is nil unless the sender's log stores one.
+	Configuration *peerConfiguration `json:",omitempty"`
+	// RecordedRun is the latest run that the sender knows of the founder with the receiver's name, or zero. LaterRuns holds
+	// those of the other servers with that name, by ID.
 	RecordedRun run
+	LaterRuns   map[string]run `json:",omitempty"`
 	// GroupID must be equal on both sides, unless one is 0.
 	GroupID uint64
 	// IsCallback marks a stream that only checks which run answers at the receiver's address, or reads its peerStatus.
 	IsCallback bool
 }
+
+func (g greeting) getServerID() string { return cmp.Or(g.ServerID, g.Name) }
+
+func (g greeting) getRecordedRun(id string) run {
+	if id == getServerName(id) {
+		return g.RecordedRun
+	}
+	return g.LaterRuns[id]
+}
+
+// purpose is why a member dials.
+type purpose int
+
+const (
+	// purposeRaft is a poll, or a stream for RPCs.
+	purposeRaft purpose = iota
+	// purposeCallback reads the peerStatus of a server, and records its run.
+	purposeCallback
+	// purposeProbe reads the peerStatus of any process with the dialed name, and records nothing.
+	purposeProbe
+)
 
 // peerStatus is the second message in each direction. Raft RPCs follow if both members have joined.
 type peerStatus struct {
@@ -57,7 +86,10 @@ type peerStatus struct {
 	IsForked  bool
 	// CommittedDigest ends at Committed. It is zero if the member's program does not compute it.
 	CommittedDigest logDigest
-	// StoredMemberCount is the length of memberState.Members.
+	// OfferedID and NeedsNewID are the results of getOfferedID and needsNewID.
+	NeedsNewID bool   `json:",omitempty"`
+	OfferedID  string `json:",omitempty"`
+	// StoredMemberCount is the length of memberState.Members. Only the previous release reads it.
 	StoredMemberCount int
 	// HasOtherHistory is set if the answering member's log contradicts the Committed of the member that dialed.
 	HasOtherHistory bool
@@ -79,14 +111,18 @@ func (s peerStatus) sharesGroupWith(other peerStatus) bool {
 // handshake is the outcome of exchanging both messages.
 type handshake struct {
 	peerStatus
+	serverID string
+	// configuration is zero unless the peer's log stores one.
+	configuration configuration
 	recordedRun   run
 	haveAllJoined bool
 	// requestedAt is the result of clock.Now before the second message was sent.
 	requestedAt time.Duration
 }
 
-// sendGreeting runs the handshake of a stream that was dialed to peer.
-func (m *Member) sendGreeting(stream net.Conn, peer string, isCallback bool) (handshake, error) {
+// sendGreeting runs the handshake of a stream that was dialed to the server id.
+func (m *Member) sendGreeting(stream net.Conn, id, address, replaced string, reason purpose) (handshake, error) {
+	peer, isCallback := getServerName(id), reason != purposeRaft
 	sent := m.createGreeting(peer)
 	sent.IsCallback = isCallback
 	var received greeting
@@ -96,7 +132,7 @@ func (m *Member) sendGreeting(stream net.Conn, peer string, isCallback bool) (ha
 	if received.Name != peer {
 		return handshake{}, fmt.Errorf("the address of member %q belongs to member %q", peer, received.Name)
 	}
-	own, err := m.checkGreeting(received)
+	own, err := m.checkGreeting(received, isCallback)
 	if err != nil {
 		return handshake{}, err
 	}
@@ -117,10 +153,23 @@ func (m *Member) sendGreeting(stream net.Conn, peer string, isCallback bool) (ha
 	} else if status.Refusal != "" {
 		return handshake{}, errors.New(status.Refusal)
 	}
-	if err := m.recordRun(peer, sent.RecordedRun, status); err != nil {
+	result := handshake{peerStatus: status, serverID: received.getServerID(), recordedRun: received.getRecordedRun(m.getServerID()), requestedAt: requestedAt}
+	if received.Configuration != nil {
+		result.configuration = received.Configuration.configuration
+	}
+	if reason == purposeProbe {
+		return result, nil
+	} else if result.serverID != id {
+		return handshake{}, fmt.Errorf("server %s answers at the address of server %s", result.serverID, id)
+	}
+	if err := m.claimAddress(id, address, replaced); err != nil {
 		return handshake{}, err
 	}
-	return handshake{status, received.RecordedRun, m.checkHistory(peer, status) && own.sharesGroupWith(status), requestedAt}, nil
+	if err := m.recordRun(id, sent.getRecordedRun(id), status); err != nil {
+		return handshake{}, err
+	}
+	result.haveAllJoined = m.checkHistory(peer, status) && own.sharesGroupWith(status)
+	return result, nil
 }
 
 // answerGreeting runs the handshake of an accepted stream, and reports whether Raft RPCs may follow.
@@ -130,10 +179,11 @@ func (m *Member) answerGreeting(stream net.Conn) (bool, error) {
 		return false, err
 	}
 	// The greeting goes first, so that the peer finds any mismatch too.
-	if err := writeMessage(stream, m.createGreeting(received.Name)); err != nil {
+	sent := m.createGreeting(received.Name)
+	if err := writeMessage(stream, sent); err != nil {
 		return false, err
 	}
-	own, err := m.checkGreeting(received)
+	own, err := m.checkGreeting(received, received.IsCallback)
 	if err != nil {
 		return false, err
 	}
@@ -145,13 +195,25 @@ func (m *Member) answerGreeting(stream net.Conn) (bool, error) {
 		own.WallTime, own.FirstOwnIndex = m.config.GetWallTime(), m.config.GetFirstOwnIndex()
 		return false, writeMessage(stream, own)
 	}
-	if err := m.confirmRun(received.Name, status); err != nil {
-		own.Refusal, own.IsCopy = err.Error(), errors.Is(err, errCopy)
-		return false, errors.Join(err, writeMessage(stream, own))
+	// A server that was removed, or is about to get a new ID, learns that from the greeting, and has no effect on this member.
+	known := m.getKnownServers()
+	peer, isServer := known.findServer(received.getServerID())
+	if known.hasServer(status.OfferedID) {
+		// Any answer but an admission would count toward the quorum with which the run joins under its former ID.
+		if isServer = false; !own.HasJoined || sent.Configuration == nil || !sent.Configuration.hasServer(status.OfferedID) {
+			own.Refusal = fmt.Sprintf("member %q cannot show the admission of server %s yet", m.config.Name, status.OfferedID)
+			return false, writeMessage(stream, own)
+		}
+	}
+	if isServer {
+		if err := m.confirmRun(peer, status); err != nil {
+			own.Refusal, own.IsCopy = err.Error(), errors.Is(err, errCopy)
+			return false, errors.Join(err, writeMessage(stream, own))
+		}
 	}
 	own.LastCommand = m.findLastCommandID(own.Committed.Position)
 	own.HasOtherHistory = m.hasOtherHistory(status)
-	isCompatible := m.checkHistory(received.Name, status)
+	isCompatible := isServer && m.checkHistory(received.Name, status)
 	own.IsForked = m.isForked.Load()
 	return isCompatible && own.sharesGroupWith(status), writeMessage(stream, own)
 }
@@ -162,12 +224,16 @@ func newCopyError(name, peer string) error {
 
 // confirmRun returns nil if the run that dialed is recorded. Only the run that answers at a member's address is ever
 // recorded, so a copy of its directory that runs elsewhere can neither vote nor make the original look old.
-func (m *Member) confirmRun(peer string, status peerStatus) error {
-	isRecorded := func() bool { return m.state.getSaved().PeerRuns[peer] == status.Run }
+func (m *Member) confirmRun(dialer server, status peerStatus) error {
+	peer := dialer.getName()
+	isRecorded := func() bool { return m.state.getSaved().PeerRuns[dialer.ID] == status.Run }
+	if isRecorded() { // This run may keep its stream, so no copy may replace it.
+		m.replacedAddresses.LoadOrStore(dialer.ID, "")
+	}
 	if !m.isRecordable(status) || isRecorded() {
 		return nil
 	}
-	stream, answer, err := m.dialPeer(m.ctx, peer, true)
+	stream, answer, err := m.dialCallback(dialer)
 	if err == nil {
 		stream.Close()
 	}
@@ -184,23 +250,29 @@ func (m *Member) confirmRun(peer string, status peerStatus) error {
 
 func (m *Member) createGreeting(peer string) greeting {
 	state := m.state.getSaved()
-	return greeting{
-		Version: protocolVersion, ClusterID: m.config.ClusterID, Name: m.config.Name,
-		Members: m.config.Members, RecordedRun: state.PeerRuns[peer], GroupID: state.GroupID,
+	result := greeting{
+		Version: protocolVersion, ClusterID: m.config.ClusterID, Name: m.config.Name, ServerID: state.ServerID,
+		Members: m.state.listFounders(), RecordedRun: state.PeerRuns[peer], LaterRuns: maps.Clone(state.PeerRuns), GroupID: state.GroupID,
 	}
+	maps.DeleteFunc(result.LaterRuns, func(id string, _ run) bool { return id == peer || getServerName(id) != peer })
+	if last, current := m.log.getLast(), m.getConfiguration(); current.isStored() {
+		result.Configuration = &peerConfiguration{current, last}
+	}
+	return result
 }
 
 // checkGreeting compares the peer's record of this member with this disk's runs, and returns this
 // member's resulting status.
-func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
-	hasSameMembers := slices.Equal(received.Members, m.config.Members)
-	if received.Version != protocolVersion || received.ClusterID != m.config.ClusterID || hasSameMembers && !slices.Contains(m.peers, received.Name) {
+func (m *Member) checkGreeting(received greeting, isCallback bool) (peerStatus, error) {
+	founders := m.state.listFounders()
+	hasSameMembers := received.Configuration != nil || m.getConfiguration().isStored() || slices.Equal(received.Members, founders)
+	if received.Version != protocolVersion || received.ClusterID != m.config.ClusterID {
 		return peerStatus{}, fmt.Errorf(
 			"%w: member %q of cluster %q with protocol version %d is not a peer in cluster %q with protocol version %d",
 			errRefused, received.Name, received.ClusterID, received.Version, m.config.ClusterID, protocolVersion)
 	}
 	// The runs are compared before the members, because a cluster file is restored together with its disk.
-	recorded := received.RecordedRun
+	recorded := received.getRecordedRun(m.getServerID())
 	if hasSameMembers {
 		m.state.shownRuns.Store(received.Name, recorded)
 	}
@@ -212,7 +284,7 @@ func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
 		case state.GroupID != 0 && received.GroupID != 0 && state.GroupID != received.GroupID:
 			isOtherGroup = true
 		case isKnown && state.Disk == diskEmpty && hasSameMembers:
-			state.Disk, state.GroupID = diskValid, received.GroupID // the peer created the group, and saw this disk empty at that time
+			state.Disk, state.GroupID, state.Members = diskValid, received.GroupID, received.Members // the peer created the group, and saw this disk empty at that time
 		case state.lacksRun(received.Name, recorded) && state.Disk != diskStale:
 			state.Disk, isContradicted = diskStale, true
 		}
@@ -238,13 +310,17 @@ func (m *Member) checkGreeting(received greeting) (peerStatus, error) {
 		m.cancel(err)
 		return peerStatus{}, err
 	}
-	if !hasSameMembers {
-		return peerStatus{}, fmt.Errorf("%w: member %q was started with members %q, and member %q with %q",
-			errRefused, received.Name, received.Members, m.config.Name, m.config.Members)
+	if received.GroupID == state.GroupID || state.GroupID == 0 {
+		m.notePeerConfiguration(received.Configuration)
+	}
+	if !hasSameMembers && !isCallback {
+		return peerStatus{}, fmt.Errorf("%w: the group of member %q has the founders %q, and that of member %q %q; "+
+			"a new member waits for `salvor meta add`",
+			errRefused, received.Name, received.Members, m.config.Name, founders)
 	}
 	committed := m.getCommitted()
 	return peerStatus{
-		Run: state.getRun(), Disk: state.Disk, HasJoined: hasJoined, StoredMemberCount: len(state.Members),
+		Run: state.getRun(), Disk: state.Disk, HasJoined: hasJoined, OfferedID: m.getOfferedID(), NeedsNewID: m.needsNewID(), StoredMemberCount: len(state.Members),
 		Committed: committed, CommittedDigest: m.log.computeDigest(committed.Position),
 		Rebuild: *m.state.rebuild.Load(), IsForked: m.isForked.Load(), ClientCount: m.config.CountClients(),
 		Term: m.state.term.Load(), Last: getLaterPosition(m.log.getLast(), state.Floor), DiskID: state.DiskID, GroupID: state.GroupID,
@@ -273,15 +349,26 @@ func (m *Member) recordRun(peer string, checked run, status peerStatus) error {
 }
 
 // dialPeer returns a stream to peer after its handshake. The stream is closed when ctx ends.
-func (m *Member) dialPeer(ctx context.Context, peer string, isCallback bool) (net.Conn, handshake, error) {
-	connection, err := m.config.Dial(ctx, peer)
+func (m *Member) dialPeer(ctx context.Context, peer server, reason purpose) (net.Conn, handshake, error) {
+	return m.dialAddress(ctx, peer.ID, m.getLocation(peer).Address, reason)
+}
+
+// dialAddress is dialPeer for the server id at address.
+func (m *Member) dialAddress(ctx context.Context, id, address string, reason purpose) (net.Conn, handshake, error) {
+	return m.dialReplacement(ctx, id, address, "", reason)
+}
+
+// dialReplacement is dialAddress with the argument replaced of claimAddress.
+func (m *Member) dialReplacement(ctx context.Context, id, address, replaced string, reason purpose) (net.Conn, handshake, error) {
+	peer := getServerName(id)
+	connection, err := m.config.Dial(ctx, peer, address)
 	if err != nil {
 		return nil, handshake{}, err
 	}
 	stream := closeWithContext(ctx, connection)
 	var result handshake
 	if err = stream.SetDeadline(time.Now().Add(rpcTimeout)); err == nil {
-		result, err = m.sendGreeting(stream, peer, isCallback)
+		result, err = m.sendGreeting(stream, id, address, replaced, reason)
 	}
 	if err != nil {
 		stream.Close()

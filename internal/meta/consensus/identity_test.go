@@ -82,7 +82,7 @@ func TestIncident50CopyOfAMemberIsRefusedAndEvictsNobody(t *testing.T) {
 	copyGroup.replaceFiles("m0", g.readDirectory("m0"), fileNames...)
 	for range 2 {
 		config := copyGroup.createConfig("m0")
-		config.Dial = func(ctx context.Context, peer string) (net.Conn, error) { return g.dial(ctx, "copy", peer) }
+		config.Dial = func(ctx context.Context, peer, _ string) (net.Conn, error) { return g.dial(ctx, "copy", peer) }
 		copyGroup.startWithConfig(config)
 		copyGroup.requireNoLeader("runs on a copy of its data directory")
 		require.False(t, copyGroup.getProcess("m0").hasJoined.Load())
@@ -108,7 +108,7 @@ func TestIncident50CopyThatOnlyOnePeerDialsDoesNotJoin(t *testing.T) {
 	moved.start("m2")
 	config := moved.createConfig("m0")
 	config.Address = copyAddress
-	config.Dial = func(ctx context.Context, peer string) (net.Conn, error) {
+	config.Dial = func(ctx context.Context, peer, _ string) (net.Conn, error) {
 		return map[string]*testGroup{"m1": g, "m2": moved}[peer].dial(ctx, "m0", peer)
 	}
 	moved.startWithConfig(config)
@@ -127,19 +127,41 @@ func TestIncident47OrderOfMembersIsNoIdentity(t *testing.T) {
 	g.waitForConvergence()
 }
 
-func TestIncident47MemberWithAnotherListIsRefusedUntilItIsCorrected(t *testing.T) {
+func TestIncident47IntactMemberIgnoresTheListOfItsFile(t *testing.T) {
+	g := startWithStaleMember(t)
+	config := g.createConfig("m0")
+	config.Members = []string{"m0"}
+	g.startWithConfig(config)
+	g.requireNoLeader("a majority of members with valid disks is not reachable")
+	g.start("m2")
+	g.commit("with the founders' quorum")
+	g.waitForConvergence()
+}
+
+// The previous release grew a group by a restart with a longer list.
+func TestIncident47LongerListGivesAStaleMemberNoQuorum(t *testing.T) {
+	g := startWithStaleMember(t)
+	for _, name := range []string{"m3", "m4"} {
+		g.names, g.disks[name] = append(g.names, name), newDisk()
+	}
+	g.start("m2", "m3", "m4")
+	g.requireNoLeader("a majority of members with valid disks is not reachable")
+	g.start("m0")
+	g.commit("with the founders' quorum")
+	require.Equal(t, []string{"first", onlyOnTwoMembers, "with the founders' quorum"}, g.getHistory())
+	for _, name := range []string{"m3", "m4"} {
+		require.False(t, g.getProcess(name).hasJoined.Load(), name)
+	}
+}
+
+func TestIncident47WipedMemberWithAnotherListIsRefusedUntilItIsCorrected(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		members []string
-		isWiped bool
-	}{"five names": {[]string{"m0", "m1", "m2", "m3", "m4"}, false}, "another name, wiped": {[]string{"m0", "m1", "m9"}, true}} {
+	for name, members := range map[string][]string{"five names": {"m0", "m1", "m2", "m3", "m4"}, "another name": {"m0", "m1", "m9"}} {
 		t.Run(name, func(t *testing.T) {
 			g := startWithStaleMember(t)
-			if test.isWiped {
-				g.disks["m0"].Wipe()
-			}
+			g.disks["m0"].Wipe()
 			config := g.createConfig("m0")
-			config.Members = test.members
+			config.Members = members
 			g.startWithConfig(config)
 			g.start("m1", "m2")
 			g.commit("without m0")

@@ -57,11 +57,13 @@ func (i *instance) filterRPC(rpc raft.RPC, snapshots chan<- receivedSnapshot) {
 			rpc.Respond(&raft.RequestPreVoteResponse{Term: i.state.term.Load()}, nil)
 			return
 		}
+		i.replaceCandidateID(&request.RPCHeader)
 	case *raft.RequestVoteRequest:
 		if !i.mayVoteFor(position{Term: request.LastLogTerm, Index: request.LastLogIndex}) {
 			rpc.Respond(&raft.RequestVoteResponse{Term: i.state.term.Load()}, nil)
 			return
 		}
+		i.replaceCandidateID(&request.RPCHeader)
 	case *raft.TimeoutNowRequest:
 		if i.isBelowFloor() {
 			rpc.Respond(nil, fmt.Errorf("member %q is catching up", i.config.Name))
@@ -99,7 +101,7 @@ func (m *Member) answerHeartbeat(rpc raft.RPC) {
 	case m.admitted <- raft.RPC{Command: rpc.Command, RespChan: make(chan raft.RPCResponse, 1)}:
 	default: // the queued RPCs will also reset the follower's timeout
 	}
-	rpc.Respond(&raft.AppendEntriesResponse{RPCHeader: newHeader(m.config.Name), Term: term, Success: true}, nil)
+	rpc.Respond(&raft.AppendEntriesResponse{RPCHeader: newHeader(m.getServerID()), Term: term, Success: true}, nil)
 }
 
 // deliverHeartbeat returns the library's response, which follows that to every RPC admitted earlier.
@@ -120,6 +122,9 @@ func (m *Member) deliverHeartbeat(ctx context.Context, request *raft.AppendEntri
 // receiveSnapshot has no size limit. It allocates memory as the data arrives.
 func (m *Member) receiveSnapshot(rpc raft.RPC, request *raft.InstallSnapshotRequest, snapshots chan<- receivedSnapshot) {
 	value := snapshot{position: position{Term: request.LastLogTerm, Index: request.LastLogIndex}}
+	if request.ConfigurationIndex > initialPosition.Index {
+		value.configuration = decodeConfiguration(request.ConfigurationIndex, raft.DecodeConfiguration(request.Configuration))
+	}
 	var err error
 	if value.data, err = io.ReadAll(rpc.Reader); err == nil && int64(len(value.data)) != request.Size {
 		err = fmt.Errorf("received %d bytes of a snapshot of %d bytes", len(value.data), request.Size)

@@ -30,6 +30,8 @@ type instance struct {
 	// raft may be read by the library's goroutines once started is closed.
 	raft    *raft.Raft
 	started chan struct{}
+	// proposedServer is the target of the last change that this instance has submitted.
+	proposedServer atomic.Pointer[server]
 	// lastDeferral is when this member last deferred to another member's campaign.
 	lastDeferral atomic.Pointer[time.Time]
 }
@@ -41,16 +43,17 @@ func (m *Member) startInstance() (*instance, error) {
 	i.lastDeferral.Store(&time.Time{})
 	notifications := make(chan bool)
 	config := raft.DefaultConfig()
-	config.LocalID = raft.ServerID(m.config.Name)
+	config.LocalID = raft.ServerID(m.getServerID())
 	config.HeartbeatTimeout, config.LeaderLeaseTimeout, config.ElectionTimeout = heartbeatTimeout, heartbeatTimeout, electionTimeout
 	config.BatchApplyCh, config.NoSnapshotRestoreOnStart, config.NoLegacyTelemetry = true, true, true
 	config.CommitTimeout = commitTimeout
+	config.ShutdownOnRemove = false
 	config.NotifyCh = notifications
 	config.TrailingLogs = 0 // logStore bounds them by size
 	config.SnapshotThreshold = ^uint64(0)
 	config.LogOutput, config.LogLevel = m.newLibraryLogWriter(), "info"
 	var err error
-	if i.raft, err = raft.NewRaft(config, m.machine, m.log, m.state, m.snapshots, transport{i.network, i}); err != nil {
+	if i.raft, err = raft.NewRaft(config, m.machine, addressingStore{m.log, i}, voteStore{m.state, m}, m.snapshots, transport{i.network, i}); err != nil {
 		i.stop()
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 )
 
 const maxQueuedProposals = 16384
@@ -15,19 +16,20 @@ var errProposalOverflow = errors.New("the proposal queue is full")
 // The library's VerifyLeader counts replies to heartbeats that were sent before the call, so a leader
 // that was paused can pass it after its successor's election. confirmTerm sends its own heartbeats.
 type leadership struct {
-	term      uint64
-	ctx       context.Context
-	cancel    context.CancelCauseFunc
-	proposals chan []byte
-	barrier   *commitBarrier
+	term       uint64
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	proposals  chan []byte
+	barrier    *commitBarrier
+	membership *membership
 
 	mutex   sync.Mutex
 	changed *sync.Cond
 	// requestCount counts the calls of confirmTerm.
 	requestCount uint64
-	// acknowledged holds, for each peer, requestCount as it was before the peer's last accepted
+	// acknowledged holds, by server ID, requestCount as it was before the peer's last accepted
 	// heartbeat was sent.
-	acknowledged []uint64
+	acknowledged map[string]uint64
 }
 
 // watchLeadership turns the library's notifications into leadership objects until the instance stops.
@@ -50,7 +52,7 @@ func (i *instance) watchLeadership(notifications <-chan bool) {
 // result never becomes active, because no marker of that term names this member.
 func (i *instance) startLeadership() {
 	l := &leadership{
-		term: i.raft.CurrentTerm(), proposals: make(chan []byte, maxQueuedProposals), acknowledged: make([]uint64, len(i.peers)),
+		term: i.raft.CurrentTerm(), proposals: make(chan []byte, maxQueuedProposals), acknowledged: map[string]uint64{},
 	}
 	l.ctx, l.cancel = context.WithCancelCause(i.ctx)
 	l.changed = sync.NewCond(&l.mutex)
@@ -60,12 +62,12 @@ func (i *instance) startLeadership() {
 		l.changed.Broadcast()
 	})
 	l.barrier = i.startCommitBarrier(l)
+	l.membership = &membership{instance: i, leadership: l, startedAt: time.Now(), semaphore: make(chan struct{}, 1), followed: map[string]bool{}}
+	l.membership.followServers()
 	i.machine.elected.Store(l)
 	i.goroutines.Go(func() { i.submitProposals(l) })
 	i.goroutines.Go(func() { i.watchDisk(l) })
-	for peerIndex := range i.peers {
-		i.goroutines.Go(func() { i.confirmWithPeer(l, peerIndex) })
-	}
+	i.goroutines.Go(l.membership.maintainMembers)
 }
 
 // submitProposals ignores the library's results: it refuses an entry only when the term has ended.
@@ -95,21 +97,15 @@ func (l *leadership) propose(command []byte) {
 	}
 }
 
-// confirmTerm blocks until peerCount peers have accepted a heartbeat sent after the call, or the term ends.
-func (l *leadership) confirmTerm(peerCount int) bool {
+// confirmTerm blocks until the peers that have accepted a heartbeat sent after the call satisfy isQuorum, or the term ends.
+func (l *leadership) confirmTerm(isQuorum func(matches func(id string) bool) bool) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.requestCount++
 	request := l.requestCount
 	l.changed.Broadcast()
 	for ; l.ctx.Err() == nil; l.changed.Wait() {
-		count := 0
-		for _, acknowledged := range l.acknowledged {
-			if acknowledged >= request {
-				count++
-			}
-		}
-		if count >= peerCount {
+		if isQuorum(func(id string) bool { return l.acknowledged[id] >= request }) {
 			return true
 		}
 	}
@@ -117,23 +113,27 @@ func (l *leadership) confirmTerm(peerCount int) bool {
 }
 
 // confirmWithPeer keeps at most one heartbeat in flight, however many calls of confirmTerm wait.
-func (i *instance) confirmWithPeer(l *leadership, peerIndex int) {
+func (i *instance) confirmWithPeer(l *leadership, id string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for l.ctx.Err() == nil {
 		request := l.requestCount
-		if l.acknowledged[peerIndex] == request {
+		if l.acknowledged[id] == request {
 			l.changed.Wait()
 			continue
 		}
 		l.mutex.Unlock()
 		isAccepted := retryUntil(l.ctx, backgroundRetryDelay, func() bool {
-			response, err := i.sendHeartbeat(i.peers[peerIndex], l.term)
+			peer, found := i.getConfiguration().findServer(id)
+			if !found {
+				return false
+			}
+			response, err := i.sendHeartbeat(peer, l.term)
 			return err == nil && response.Success && response.Term == l.term
 		})
 		l.mutex.Lock()
 		if isAccepted {
-			l.acknowledged[peerIndex] = request
+			l.acknowledged[id] = request
 			l.changed.Broadcast()
 		}
 	}

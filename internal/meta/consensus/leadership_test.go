@@ -45,7 +45,7 @@ func TestResponsesInFlightDoNotConfirmLeadership(t *testing.T) {
 	linksByName := map[string]*delayedLinks{}
 	for _, name := range g.names {
 		links, config := &delayedLinks{}, g.createConfig(name)
-		config.Dial = func(ctx context.Context, peer string) (net.Conn, error) {
+		config.Dial = func(ctx context.Context, peer, _ string) (net.Conn, error) {
 			stream, err := g.dial(ctx, name, peer)
 			return delayedStream{stream, links}, err
 		}

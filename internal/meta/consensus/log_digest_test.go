@@ -8,6 +8,8 @@ import (
 	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
 // createForkedDisks returns a stopped group whose logs have an election after one command. That is "lost" on m2, and
@@ -116,7 +118,7 @@ func createCompactedLog(t require.TestingT, commands []string, firstIndex uint64
 }
 
 func TestDigestComparesTheEntriesThatBothLogsHold(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		commands := make([]string, maxTrailingEntries+100)
 		senderFirst, receiverFirst := rapid.Uint64Range(1, 50).Draw(t, "senderFirst"), rapid.Uint64Range(1, 50).Draw(t, "receiverFirst")
 		end := rapid.Uint64Range(2, 100).Draw(t, "end")

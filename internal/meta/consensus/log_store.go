@@ -54,6 +54,8 @@ type logStore struct {
 	entries []*raft.Log
 	// prefixSums is indexed as entries. Each element exceeds the previous one by hashEntry of its entry, modulo 2^64.
 	prefixSums []uint64
+	// configurations holds those of the entries since the last reset, in order.
+	configurations []configuration
 }
 
 // load reads the entries of a file, up to any damage.
@@ -94,10 +96,8 @@ func (s *logStore) reset(base position) {
 	s.base, s.olderEnd = base, getLaterPosition(s.olderEnd, base)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.entries = []*raft.Log{
-		{Term: base.Term, Index: base.Index, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(s.state.configuration)},
-	}
-	s.prefixSums = []uint64{0}
+	s.entries = []*raft.Log{{Term: base.Term, Index: base.Index, Type: raft.LogConfiguration}}
+	s.prefixSums, s.configurations = []uint64{0}, nil
 }
 
 func (s *logStore) openFile() error {
@@ -206,11 +206,27 @@ func (s *logStore) insertBatch(batch []*raft.Log) {
 	defer s.mutex.Unlock()
 	s.entries = s.entries[:batch[0].Index-s.entries[0].Index]
 	s.prefixSums = s.prefixSums[:len(s.entries)]
+	s.configurations = slices.DeleteFunc(s.configurations, func(stored configuration) bool { return stored.Index >= batch[0].Index })
 	for _, entry := range batch {
+		if entry.Type == raft.LogConfiguration {
+			s.configurations = append(s.configurations, decodeConfiguration(entry.Index, raft.DecodeConfiguration(entry.Data)))
+		}
 		s.prefixSums = append(s.prefixSums, s.prefixSums[len(s.prefixSums)-1]+hashEntry(entry))
 		stored := *entry // entry is part of a larger object of the library
 		s.entries = append(s.entries, &stored)
 	}
+}
+
+// getLastConfiguration returns zero if no entry up to maxIndex holds a configuration.
+func (s *logStore) getLastConfiguration(maxIndex uint64) configuration {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, stored := range slices.Backward(s.configurations) {
+		if stored.Index <= maxIndex {
+			return stored
+		}
+	}
+	return configuration{}
 }
 
 func (s *logStore) getFirst() position {
@@ -251,7 +267,9 @@ func (s *logStore) GetLog(index uint64, entry *raft.Log) error {
 	if index < first || index-first >= uint64(len(s.entries)) {
 		return raft.ErrLogNotFound
 	}
-	*entry = *s.entries[index-first]
+	if *entry = *s.entries[index-first]; index == initialPosition.Index {
+		entry.Data = raft.EncodeConfiguration(s.state.getFounderConfiguration().encode())
+	}
 	return nil
 }
 

@@ -50,6 +50,7 @@ type machineAdapter struct {
 	name   string
 	logger *slog.Logger
 	fail   func(error)
+	log    *logStore
 
 	// elected is set from an election until the library reports the loss of leadership.
 	elected atomic.Pointer[leadership]
@@ -61,6 +62,8 @@ type machineAdapter struct {
 
 	// applied is the last entry that the state machine reflects, or nil.
 	applied atomic.Pointer[position]
+	// configuration is the last one that this run has applied from the log, or nil.
+	configuration atomic.Pointer[configuration]
 
 	mutex      sync.Mutex
 	machine    StateMachine
@@ -100,6 +103,17 @@ func (a *machineAdapter) Apply(entry *raft.Log) any {
 		a.machine.BecomeLeader(entry.Term)
 	}
 	return nil
+}
+
+// StoreConfiguration implements raft.ConfigurationStore. The entry is applied like one without a command.
+func (a *machineAdapter) StoreConfiguration(index uint64, encoded raft.Configuration) {
+	var entry raft.Log
+	if index > initialPosition.Index && a.log.GetLog(index, &entry) == nil {
+		if index > a.getApplied().Index {
+			a.configuration.Store(new(decodeConfiguration(index, encoded)))
+		}
+		a.Apply(&raft.Log{Term: entry.Term, Index: index})
+	}
 }
 
 func (a *machineAdapter) endLeadership() {

@@ -36,6 +36,7 @@ func (i *instance) maintainStorage() {
 		select {
 		case <-ticker.C:
 			i.checkFloor()
+			i.reportRemoval()
 			i.progress.advanceRequiredIndex()
 			applied := i.machine.getApplied()
 			_ = i.state.saveProgress(applied, applied) // the next tick repeats it
@@ -86,6 +87,19 @@ func (m *Member) scrubFiles() error {
 		m.config.Logger.Warn("replaced a Raft file that was missing or had a bad sector", "file", logFileName)
 	}
 	return errors.Join(snapshotErr, logErr, m.state.rewriteFile())
+}
+
+// reportRemoval explains why a server that the newest known configuration lacks is idle.
+func (i *instance) reportRemoval() {
+	newest := i.getPeerConfiguration()
+	if !newest.isStored() {
+		newest = i.getConfiguration()
+	}
+	if !newest.hasServer(i.getServerID()) && !i.isBelowFloor() {
+		i.warnings.Do(func() {
+			i.config.Logger.Warn("this member was removed from the metadata group; stop it, or admit it with `salvor meta add`", "server", i.getServerID())
+		})
+	}
 }
 
 // checkFloor clears a floor that the log has reached, and reports one that blocks an election.

@@ -29,14 +29,16 @@ type Config struct {
 	Name      string
 	// Address is the member's own address in its cluster file. After a change the member joins only if every peer answers.
 	Address string
-	// Members holds the names of all 1, 3 or 5 members. The only permitted change adds two to three.
+	// Members holds the names of the founders of a new group. A disk that belongs to a group ignores it.
 	Members []string
+	// Locations holds the members of the cluster file. A stored location takes precedence (getLocation).
+	Locations []model.MetaMember
 	// FS holds the member's files, under raft/.
 	FS vfs.FS
 	// Listener supplies authenticated streams from the other members. A started member closes it when it stops.
 	Listener net.Listener
 	// Dial opens a stream to the Listener of the named member. ctx bounds the dial only.
-	Dial func(ctx context.Context, name string) (net.Conn, error)
+	Dial func(ctx context.Context, name, address string) (net.Conn, error)
 	// Restored declares that FS is an old image, so the member recovers from the others before it votes.
 	Restored bool
 	// CountClients, if not nil, returns the number of the state machine's clients that reach this member. It must not block.
@@ -59,18 +61,24 @@ type Config struct {
 
 // Member is one process's part of a Raft group. Its methods are safe for concurrent use.
 type Member struct {
+	// replacedAddresses maps the ID of each server that has answered this run to the first argument replaced of claimAddress.
+	replacedAddresses sync.Map
+
 	storage
-	config     Config
-	peers      []string
-	quorumSize int
-	machine    *machineAdapter
+	config  Config
+	machine *machineAdapter
 	// admitted holds the RPCs that wait for the library.
 	admitted  chan raft.RPC
 	instance  atomic.Pointer[instance]
 	isLoaded  atomic.Bool
 	hasJoined atomic.Bool
 	contacts  contactTable
-	progress  progress
+	// peerConfiguration is that of the most recent log that a peer has shown, or nil.
+	peerConfiguration atomic.Pointer[peerConfiguration]
+	// replaceAfter is the argument of SetReplaceAfter.
+	replaceAfter             atomic.Int64
+	needsStoredConfiguration atomic.Bool
+	progress                 progress
 	// isForked is set before memberState.IsForked is saved.
 	isForked atomic.Bool
 	// resignedTerm is the last term whose leadership a stalled disk has ended, at resignedAt.
@@ -94,11 +102,8 @@ type Member struct {
 func Start(config Config, machine StateMachine) (*Member, error) {
 	memberCount := len(config.Members)
 	config.Members = slices.Compact(slices.Sorted(slices.Values(config.Members)))
-	if !slices.Contains([]int{1, 3, 5}, memberCount) || len(config.Members) < memberCount || config.Members[0] == "" {
-		return nil, fmt.Errorf("the group has %d members %q, expected 1, 3 or 5 distinct, nonempty names", memberCount, config.Members)
-	}
-	if !slices.Contains(config.Members, config.Name) {
-		return nil, fmt.Errorf("member %q is not one of %q", config.Name, config.Members)
+	if memberCount == 0 || len(config.Members) < memberCount || config.Members[0] == "" {
+		return nil, fmt.Errorf("the group has %d members %q, expected distinct, nonempty names", memberCount, config.Members)
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if config.CountClients == nil {
@@ -118,8 +123,6 @@ func Start(config Config, machine StateMachine) (*Member, error) {
 	}
 	m := &Member{
 		config:       config,
-		peers:        slices.DeleteFunc(slices.Clone(config.Members), func(name string) bool { return name == config.Name }),
-		quorumSize:   memberCount/2 + 1,
 		admitted:     make(chan raft.RPC, maxAdmittedRPCs),
 		warnings:     rate.Sometimes{Interval: warningInterval},
 		peerWarnings: rate.Sometimes{Interval: warningInterval},
@@ -132,6 +135,7 @@ func Start(config Config, machine StateMachine) (*Member, error) {
 	if m.storage, err = openStorage(config, m.handleWriteError); err != nil {
 		return nil, err
 	}
+	m.machine.log = m.log
 	m.isForked.Store(m.state.getSaved().IsForked)
 	go m.runUntilStopped()
 	return m, nil
@@ -200,7 +204,7 @@ func (m *Member) Propose(term uint64, command []byte) {
 // to requests sent after the call began. It returns false only if that leadership has ended.
 func (m *Member) ConfirmLeadership(term uint64) bool {
 	active := m.machine.active.Load()
-	return active != nil && active.term == term && active.confirmTerm(m.quorumSize-1) && m.state.term.Load() == term
+	return active != nil && active.term == term && active.confirmTerm(m.hasQuorumWith) && m.state.term.Load() == term
 }
 
 // GetLeader returns the name of the member that this one believes to lead, or "".
@@ -209,8 +213,14 @@ func (m *Member) GetLeader() string {
 	if current == nil {
 		return ""
 	}
-	_, name := current.raft.LeaderWithID()
-	return string(name)
+	_, id := current.raft.LeaderWithID()
+	return getServerName(string(id))
+}
+
+// hasQuorumWith reports whether this server and the peers that match are a quorum of the newest configuration.
+func (m *Member) hasQuorumWith(matches func(id string) bool) bool {
+	ownID := m.getServerID()
+	return m.getConfiguration().hasQuorum(func(id string) bool { return id == ownID || matches(id) })
 }
 
 // Done is closed when the member has stopped, and makes no further call of the state machine.

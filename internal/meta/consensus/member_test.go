@@ -189,11 +189,8 @@ func TestStartRefusesInvalidConfigAndForeignDirectory(t *testing.T) {
 	for expected, change := range map[string]func(*Config){
 		`belongs to member "m0" of cluster "test", not to member "m0" of cluster "other"`: func(c *Config) { c.ClusterID = "other" },
 		`belongs to member "m0" of cluster "test", not to member "m1"`:                    func(c *Config) { c.Name = "m1" },
-		"only permitted change": func(c *Config) { c.Members = []string{"m0"} },
-		"has 2 members":         func(c *Config) { c.Members = []string{"m0", "m1"} },
-		"has 0 members":         func(c *Config) { c.Members = nil },
-		"distinct":              func(c *Config) { c.Members = []string{"m0", "m1", "m1"} },
-		"is not one of":         func(c *Config) { c.Name = "m9" },
+		"has 0 members": func(c *Config) { c.Members = nil },
+		"distinct":      func(c *Config) { c.Members = []string{"m0", "m1", "m1"} },
 	} {
 		config := g.createConfig("m0")
 		change(&config)

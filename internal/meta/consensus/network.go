@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -84,7 +85,7 @@ func (m *Member) acceptStreams(accepted chan<- net.Conn) {
 	}
 }
 
-// streamLayer implements raft.StreamLayer. Addresses are member names.
+// streamLayer implements raft.StreamLayer. Addresses are results of getTarget.
 type streamLayer struct {
 	ctx      context.Context
 	member   *Member
@@ -102,10 +103,11 @@ func (l streamLayer) Accept() (net.Conn, error) {
 
 func (l streamLayer) Close() error { return nil }
 
-func (l streamLayer) Addr() net.Addr { return memberAddress(l.member.config.Name) }
+func (l streamLayer) Addr() net.Addr { return memberAddress(l.member.getServerID()) }
 
-func (l streamLayer) Dial(peer raft.ServerAddress, _ time.Duration) (net.Conn, error) {
-	stream, result, err := l.member.dialPeer(l.ctx, string(peer), false)
+func (l streamLayer) Dial(target raft.ServerAddress, _ time.Duration) (net.Conn, error) {
+	peer, address, _ := strings.Cut(string(target), " ")
+	stream, result, err := l.member.dialAddress(l.ctx, peer, address, purposeRaft)
 	if err == nil && !result.haveAllJoined {
 		stream.Close()
 		return nil, fmt.Errorf("member %q has not joined the group", peer)

@@ -74,28 +74,33 @@ type PeerContact struct {
 	CurrentAt time.Time
 }
 
-// contactTable holds the PeerContact of each peer.
+// contactTable holds the PeerContact of each peer, by server ID.
 type contactTable struct {
 	mutex    sync.Mutex
 	contacts map[string]PeerContact
 }
 
-// GetPeerContact returns the last contact with peer. Only a leader has regular ones.
-func (m *Member) GetPeerContact(peer string) PeerContact {
+// GetPeerContact returns the last contact with the named member. Only a leader has regular ones.
+func (m *Member) GetPeerContact(name string) PeerContact {
+	peer, _ := m.getConfiguration().findMember(name)
+	return m.getContact(peer.ID)
+}
+
+func (m *Member) getContact(id string) PeerContact {
 	m.contacts.mutex.Lock()
 	defer m.contacts.mutex.Unlock()
-	return m.contacts.contacts[peer]
+	return m.contacts.contacts[id]
 }
 
 // sendEntries is one AppendEntries RPC, whose answer it records.
 func (t transport) sendEntries(
-	id raft.ServerID, peer raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse,
+	id raft.ServerID, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse,
 ) error {
 	if request.Term == t.instance.resignedTerm.Load() {
 		return errResigned
 	}
 	sentAt := time.Now()
-	if err := t.Transport.AppendEntries(id, peer, request, response); err != nil {
+	if err := t.Transport.AppendEntries(id, t.instance.getTarget(t.instance.findPeer(id)), request, response); err != nil {
 		return err
 	}
 	lastIndex := request.PrevLogEntry
@@ -105,13 +110,13 @@ func (t transport) sendEntries(
 	table := &t.instance.contacts
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	contact := table.contacts[string(peer)]
+	contact := table.contacts[string(id)]
 	if contact.HeardAt = time.Now(); response.Success && lastIndex >= max(1, request.LeaderCommitIndex) {
 		contact.CurrentAt = sentAt
 	}
 	if table.contacts == nil {
 		table.contacts = make(map[string]PeerContact)
 	}
-	table.contacts[string(peer)] = contact
+	table.contacts[string(id)] = contact
 	return nil
 }

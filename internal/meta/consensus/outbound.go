@@ -24,8 +24,8 @@ type transport struct {
 	instance *instance
 }
 
-func newHeader(name string) raft.RPCHeader {
-	return raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(name), Addr: []byte(name)}
+func newHeader(id string) raft.RPCHeader {
+	return raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(id), Addr: []byte(id)}
 }
 
 // newHeartbeat returns a request that makes its receiver a follower of leader in term.
@@ -33,17 +33,17 @@ func newHeartbeat(leader string, term uint64) *raft.AppendEntriesRequest {
 	return &raft.AppendEntriesRequest{RPCHeader: newHeader(leader), Term: term}
 }
 
-func (i *instance) sendHeartbeat(peer string, term uint64) (response raft.AppendEntriesResponse, err error) {
-	err = i.network.AppendEntries("", raft.ServerAddress(peer), newHeartbeat(i.config.Name, term), &response)
+func (i *instance) sendHeartbeat(peer server, term uint64) (response raft.AppendEntriesResponse, err error) {
+	err = i.network.AppendEntries("", i.getTarget(peer), newHeartbeat(i.getServerID(), term), &response)
 	return response, err
 }
 
-// retryInRole repeats a failing call while the member keeps its role and term.
-func (i *instance) retryInRole(role raft.RaftState, term uint64, call func() error) (err error) {
+// retryInRole repeats a failing call while the member keeps its role and term, and the configuration has the server id.
+func (i *instance) retryInRole(id raft.ServerID, role raft.RaftState, term uint64, call func() error) (err error) {
 	<-i.started
 	retryUntil(i.ctx, backgroundRetryDelay, func() bool {
 		err = call()
-		return err == nil || i.raft.State() != role || i.raft.CurrentTerm() != term
+		return err == nil || i.raft.State() != role || i.raft.CurrentTerm() != term || !i.getConfiguration().hasServer(string(id))
 	})
 	return err
 }
@@ -61,39 +61,39 @@ func (t transport) AppendEntriesPipeline(raft.ServerID, raft.ServerAddress) (raf
 
 // AppendEntries may shorten request, from which the library reads the follower's progress afterwards.
 func (t transport) AppendEntries(
-	id raft.ServerID, peer raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse,
+	id raft.ServerID, _ raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse,
 ) error {
 	if request.PrevLogEntry == 0 && len(request.Entries) == 0 {
 		_ = sleep.ForDuration(t.instance.ctx, heartbeatInterval-time.Since(t.instance.startTime)%heartbeatInterval)
-		return t.sendEntries(id, peer, request, response) // the library caps this backoff
+		return t.sendEntries(id, request, response) // the library caps this backoff
 	}
 	request.Entries = request.Entries[:countEntriesWithin(request.Entries, maxAppendBytes)]
 	fragmented := *request
 	fragmented.Entries = splitEntries(request.Entries)
 	t.instance.log.attachDigest(&fragmented)
-	return t.instance.retryInRole(raft.Leader, request.Term, func() error {
-		return t.sendEntries(id, peer, &fragmented, response)
+	return t.instance.retryInRole(id, raft.Leader, request.Term, func() error {
+		return t.sendEntries(id, &fragmented, response)
 	})
 }
 
 func (t transport) RequestVote(
-	id raft.ServerID, peer raft.ServerAddress, request *raft.RequestVoteRequest, response *raft.RequestVoteResponse,
+	id raft.ServerID, _ raft.ServerAddress, request *raft.RequestVoteRequest, response *raft.RequestVoteResponse,
 ) error {
-	return t.instance.retryInRole(raft.Candidate, request.Term, func() error {
-		return t.Transport.RequestVote(id, peer, request, response)
+	return t.instance.retryInRole(id, raft.Candidate, request.Term, func() error {
+		return t.Transport.RequestVote(id, t.instance.getTarget(t.instance.findPeer(id)), request, response)
 	})
 }
 
 // InstallSnapshot can read data only once, so it first waits until the peer is reachable.
 func (t transport) InstallSnapshot(
-	id raft.ServerID, peer raft.ServerAddress, request *raft.InstallSnapshotRequest, response *raft.InstallSnapshotResponse, data io.Reader,
+	id raft.ServerID, _ raft.ServerAddress, request *raft.InstallSnapshotRequest, response *raft.InstallSnapshotResponse, data io.Reader,
 ) error {
-	err := t.instance.retryInRole(raft.Leader, request.Term, func() error {
-		_, err := t.instance.sendHeartbeat(string(peer), request.Term)
+	err := t.instance.retryInRole(id, raft.Leader, request.Term, func() error {
+		_, err := t.instance.sendHeartbeat(t.instance.findPeer(id), request.Term)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return t.Transport.InstallSnapshot(id, peer, request, response, data)
+	return t.Transport.InstallSnapshot(id, t.instance.getTarget(t.instance.findPeer(id)), request, response, data)
 }

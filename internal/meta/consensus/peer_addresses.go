@@ -4,7 +4,8 @@ import "context"
 
 // ReadPeerOwnIndex returns the result of peer's Config.GetFirstOwnIndex, or 0 if its program lacks that.
 func (m *Member) ReadPeerOwnIndex(ctx context.Context, peer string) (uint64, error) {
-	stream, answer, err := m.dialPeer(ctx, peer, true)
+	member, _ := m.getConfiguration().findMember(peer)
+	stream, answer, err := m.dialPeer(ctx, member, purposeCallback)
 	if err != nil {
 		return 0, err
 	}

@@ -8,7 +8,8 @@ import (
 
 // ReadPeerClock returns the result of peer's Config.GetWallTime, and a result of clock.Now that precedes that call.
 func (m *Member) ReadPeerClock(ctx context.Context, peer string) (wallTime int64, requestedAt time.Duration, err error) {
-	stream, answer, err := m.dialPeer(ctx, peer, true)
+	member, _ := m.getConfiguration().findMember(peer)
+	stream, answer, err := m.dialPeer(ctx, member, purposeCallback)
 	if err != nil {
 		return 0, 0, err
 	}

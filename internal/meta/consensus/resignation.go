@@ -38,12 +38,12 @@ func (i *instance) watchDisk(l *leadership) {
 			previous, stall = i.log.appendSequence.Load(), 0
 		}
 		// The library checks its quorum only between appends. It stops its heartbeats to a peer that has a later term.
-		if stall >= stallTimeout && i.countLivePeers() < i.quorumSize-1 {
+		if stall >= stallTimeout && !i.hasQuorumWith(i.isPeerLive) {
 			i.config.Logger.Error("giving up leadership: the disk has stalled, and no quorum follows this member", "term", l.term)
 			i.resignLeadership(l)
 			return
 		}
-		if stall >= timeout && i.countLivePeers() >= i.quorumSize {
+		if stall >= timeout && i.getConfiguration().hasQuorum(i.isPeerLive) {
 			// An election among slower disks would end every lease, and might never succeed.
 			if stall < stallTimeout<<maxStallDoublingCount && !i.hasWritingQuorum(l) {
 				i.warnings.Do(func() {
@@ -72,15 +72,16 @@ func (i *instance) resignLeadership(l *leadership) {
 func (i *instance) hasWritingQuorum(l *leadership) bool {
 	ctx, cancel := context.WithTimeout(l.ctx, rpcTimeout)
 	defer cancel()
-	completed := make(chan struct{}, len(i.peers))
-	for _, peer := range i.peers {
+	voters := i.listOtherVoters()
+	completed := make(chan struct{}, len(voters))
+	for _, peer := range voters {
 		i.goroutines.Go(func() {
 			if _, err := i.sendTaggedAppend(peer, probeDiskTag, l.term, i.log.getFirst()); err == nil {
 				completed <- struct{}{}
 			}
 		})
 	}
-	for range i.quorumSize {
+	for range i.getConfiguration().getQuorumSize() {
 		select {
 		case <-completed:
 		case <-ctx.Done():
@@ -90,21 +91,16 @@ func (i *instance) hasWritingQuorum(l *leadership) bool {
 	return true
 }
 
-func (m *Member) countLivePeers() (count int) {
-	for _, peer := range m.peers {
-		if time.Since(m.GetPeerContact(peer).HeardAt) < electionTimeout {
-			count++
-		}
-	}
-	return count
+func (m *Member) isPeerLive(id string) bool {
+	return time.Since(m.getContact(id).HeardAt) < electionTimeout
 }
 
-// FindBestConnectedPeer returns the joined peer with the highest Config.CountClients, or "" if none has a client.
+// FindBestConnectedPeer returns the joined voter with the highest Config.CountClients, or "" if none has a client.
 func (m *Member) FindBestConnectedPeer() (name string, clientCount int) {
 	current := m.pollPeers(m.ctx, handoverTimeout)
-	for _, peer := range m.peers {
-		if answer := current.answers[peer]; answer.HasJoined && answer.ClientCount > clientCount {
-			name, clientCount = peer, answer.ClientCount
+	for _, peer := range m.listOtherVoters() {
+		if answer := current.answers[peer.ID]; answer.HasJoined && answer.ClientCount > clientCount {
+			name, clientCount = peer.getName(), answer.ClientCount
 		}
 	}
 	return name, clientCount
@@ -115,13 +111,15 @@ func (m *Member) TransferLeadership(term uint64, successor string) {
 	if active := m.machine.active.Load(); active != nil && active.term == term {
 		ctx, cancel := context.WithTimeout(m.ctx, rpcTimeout)
 		defer cancel()
-		m.requestCampaign(ctx, successor)
+		if peer, _ := m.getConfiguration().findMember(successor); peer.IsVoter {
+			m.requestCampaign(ctx, peer)
+		}
 	}
 }
 
-func (m *Member) requestCampaign(ctx context.Context, successor string) {
-	request := &raft.TimeoutNowRequest{RPCHeader: newHeader(m.config.Name)}
-	if err := m.newNetwork(ctx, nil).TimeoutNow("", raft.ServerAddress(successor), request, &raft.TimeoutNowResponse{}); err != nil {
-		m.config.Logger.Debug("leadership handover failed", "successor", successor, "error", err)
+func (m *Member) requestCampaign(ctx context.Context, successor server) {
+	request := &raft.TimeoutNowRequest{RPCHeader: newHeader(m.getServerID())}
+	if err := m.newNetwork(ctx, nil).TimeoutNow("", m.getTarget(successor), request, &raft.TimeoutNowResponse{}); err != nil {
+		m.config.Logger.Debug("leadership handover failed", "successor", successor.ID, "error", err)
 	}
 }

@@ -113,7 +113,7 @@ func verifyLeadershipWithStalledDisks(t *testing.T) bool {
 	leader.Propose(term, []byte("stalled"))
 	hasDecided := func() bool { return strings.Contains(g.getLogText(), "keeping the leadership") }
 	require.Eventually(t, func() bool {
-		return leader.machine.getLeaderTerm() != term || leader.countLivePeers() < leader.quorumSize || hasDecided()
+		return leader.machine.getLeaderTerm() != term || !leader.getConfiguration().hasQuorum(leader.isPeerLive) || hasDecided()
 	}, time.Minute, 10*time.Millisecond)
 	require.Zero(t, leader.resignationCount.Load())
 	return hasDecided()
@@ -128,7 +128,7 @@ func TestHandshakeDoesNotWaitForTheDisk(t *testing.T) {
 		defer process.state.writeMutex.Unlock()
 	}
 	waitUntil(t, "a handshake succeeds", func() bool {
-		stream, _, err := g.getProcess("m0").dialPeer(t.Context(), "m1", false)
+		stream, _, err := g.getProcess("m0").dialPeer(t.Context(), server{ID: "m1"}, purposeRaft)
 		return err == nil && stream.Close() == nil
 	})
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 )
@@ -23,7 +24,7 @@ func newRun(previousSequence uint64) run {
 
 func (s memberState) getRun() run { return s.Runs[len(s.Runs)-1] }
 
-// appendRun starts a run of a member of the group members.
+// appendRun starts a run. members holds the names of the peers that the disk may not have met yet.
 func (s *memberState) appendRun(members []string) {
 	if s.IsRunUnannounced {
 		s.Runs = s.Runs[:len(s.Runs)-1]
@@ -34,7 +35,7 @@ func (s *memberState) appendRun(members []string) {
 	}
 	s.Runs, s.IsRunUnannounced = append(s.Runs, newRun(previous.Sequence)), true
 	var announced []uint64
-	for _, peer := range members {
+	for _, peer := range slices.AppendSeq(slices.Clone(members), maps.Keys(s.AnnouncedRuns)) {
 		if peer != s.Name {
 			s.AnnouncedRuns[peer] = s.listAnnouncedRuns(peer)
 			announced = append(announced, s.AnnouncedRuns[peer]...)

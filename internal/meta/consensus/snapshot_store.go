@@ -2,9 +2,11 @@ package consensus
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"github.com/hashicorp/raft"
@@ -16,13 +18,37 @@ import (
 const (
 	snapshotFileName  = "raft/snapshot"
 	snapshotFrameSize = 256<<10 - frameHeaderSize
+	// configurationTag begins no encoded state.
+	configurationTag = "raft configuration "
 )
 
 var errSnapshotDamaged = errors.New("a frame of " + snapshotFileName + " has no valid copy")
 
 type snapshot struct {
 	position position
-	data     []byte
+	// configuration is the last one up to position. Only a stored one is in the file.
+	configuration configuration
+	data          []byte
+}
+
+// encodeConfigurationPrefix returns the bytes that precede the state in a snapshot's file.
+func encodeConfigurationPrefix(last configuration) []byte {
+	if !last.isStored() {
+		return nil
+	}
+	encoded, _ := json.Marshal(last) // It has no value that can fail, and no line break.
+	return slices.Concat([]byte(configurationTag), encoded, []byte("\n"))
+}
+
+// cutConfigurationPrefix moves the result of encodeConfigurationPrefix from s.data to s.configuration.
+func (s *snapshot) cutConfigurationPrefix() error {
+	rest, hasPrefix := bytes.CutPrefix(s.data, []byte(configurationTag))
+	if !hasPrefix {
+		return nil
+	}
+	encoded, data, _ := bytes.Cut(rest, []byte("\n"))
+	s.data = data
+	return json.Unmarshal(encoded, &s.configuration)
 }
 
 // snapshotStore implements raft.SnapshotStore. It holds only the newest snapshot.
@@ -36,6 +62,8 @@ type snapshotStore struct {
 
 	// position is nil if there is no snapshot.
 	position atomic.Pointer[position]
+	// configuration is that of the snapshot, or nil.
+	configuration atomic.Pointer[configuration]
 	// stamps is nil without a snapshot or decodeLeaderships.
 	stamps atomic.Pointer[snapshotStamps]
 	// size is the length of the snapshot's data.
@@ -63,12 +91,13 @@ func (s *snapshotStore) read() (snapshot, error) {
 	case scanner.hasInvalidCopy || scanner.header.Version < formatVersion:
 		s.needsReplacement.Store(true)
 	}
-	return value, nil
+	err = value.cutConfigurationPrefix()
+	return value, err
 }
 
 // write replaces the snapshot.
 func (s *snapshotStore) write(value snapshot) error {
-	sink := &snapshotSink{store: s, position: value.position}
+	sink := s.newSink(value.position, value.configuration)
 	if _, err := sink.Write(value.data); err != nil {
 		return errors.Join(err, sink.Cancel())
 	}
@@ -83,11 +112,23 @@ func (s *snapshotStore) getPosition() position {
 	return initialPosition
 }
 
+// getConfiguration returns the last configuration up to getPosition.
+func (s *snapshotStore) getConfiguration() configuration {
+	if last := s.configuration.Load(); last != nil && last.isStored() {
+		return *last
+	}
+	return s.state.getFounderConfiguration()
+}
+
 func (s *snapshotStore) describeSnapshot(value snapshot) *raft.SnapshotMeta {
+	last := value.configuration
+	if !last.isStored() {
+		last = s.state.getFounderConfiguration()
+	}
 	return &raft.SnapshotMeta{
 		Version: raft.SnapshotVersionMax, ID: snapshotFileName, Size: int64(len(value.data)),
 		Term: value.position.Term, Index: value.position.Index,
-		Configuration: s.state.configuration, ConfigurationIndex: initialPosition.Index,
+		Configuration: last.encode(), ConfigurationIndex: last.Index,
 	}
 }
 
@@ -95,7 +136,7 @@ func (s *snapshotStore) List() ([]*raft.SnapshotMeta, error) {
 	if s.position.Load() == nil {
 		return nil, nil
 	}
-	return []*raft.SnapshotMeta{s.describeSnapshot(snapshot{position: s.getPosition()})}, nil
+	return []*raft.SnapshotMeta{s.describeSnapshot(snapshot{position: s.getPosition(), configuration: s.getConfiguration()})}, nil
 }
 
 func (s *snapshotStore) Open(string) (*raft.SnapshotMeta, io.ReadCloser, error) {
@@ -112,17 +153,26 @@ func (s *snapshotStore) Open(string) (*raft.SnapshotMeta, io.ReadCloser, error) 
 func (s *snapshotStore) Create(
 	_ raft.SnapshotVersion, index, term uint64, _ raft.Configuration, _ uint64, _ raft.Transport,
 ) (raft.SnapshotSink, error) {
-	sink := &snapshotSink{store: s, position: position{Term: term, Index: index}}
+	last := s.log.getLastConfiguration(index)
+	if !last.isStored() {
+		last = s.getConfiguration()
+	}
+	sink := s.newSink(position{Term: term, Index: index}, last)
 	if err := s.log.raiseOlderEnd(sink.position); err != nil {
 		return nil, err
 	}
 	return sink, nil
 }
 
+func (s *snapshotStore) newSink(end position, last configuration) *snapshotSink {
+	return &snapshotSink{store: s, position: end, configuration: last, pending: encodeConfigurationPrefix(last)}
+}
+
 // snapshotSink writes a snapshot frame by frame.
 type snapshotSink struct {
-	store    *snapshotStore
-	position position
+	store         *snapshotStore
+	position      position
+	configuration configuration
 	// writer is nil until the first frame is written.
 	writer *frameWriter
 	// pending is the incomplete last frame.
@@ -174,6 +224,7 @@ func (s *snapshotSink) Close() error {
 		return s.reportError(err)
 	}
 	s.store.storeStamps(s.position.Index, s.prefix)
+	s.store.configuration.Store(&s.configuration)
 	s.store.position.Store(new(s.position))
 	s.store.size.Store(s.size)
 	s.store.needsReplacement.Store(false)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,8 +12,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/hashicorp/raft"
 
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 )
@@ -44,10 +43,14 @@ type memberState struct {
 	Version   int
 	ClusterID string
 	Name      string
-	// Members is the group in which this disk last joined, or was created.
+	// ServerID is empty for a founder, whose ID is its name.
+	ServerID string `json:",omitempty"`
+	// Members holds the founders of the disk's group. It has no meaning for a disk with a ServerID.
 	Members []string
 	// Address is the Config.Address with which this disk last joined. It is empty if that program did not save it.
 	Address string `json:",omitempty"`
+	// RelocatedAt is the end of the group's log when this server last joined at another address.
+	RelocatedAt uint64 `json:",omitempty"`
 
 	Term     uint64
 	VoteTerm uint64
@@ -62,7 +65,7 @@ type memberState struct {
 	// IsRunUnannounced is set until the current run's first handshake. No peer can have recorded such a run, so the next
 	// start replaces it, and a crash loop evicts nothing from Runs.
 	IsRunUnannounced bool `json:",omitempty"`
-	// PeerRuns holds the latest run of each peer. It is saved before any Raft RPC with that run.
+	// PeerRuns holds the latest run of each peer, by server ID. It is saved before any Raft RPC with that run.
 	PeerRuns map[string]run
 	// Floor bounds the entries that the member acknowledged and then lost. While its log ends below
 	// Floor, it does not campaign, and refuses its vote to a log that ends below Floor.
@@ -84,6 +87,8 @@ type memberState struct {
 	IsForked bool
 }
 
+func (s memberState) getServerID() string { return cmp.Or(s.ServerID, s.Name) }
+
 // upgrade converts a state of format version 1.
 func (s *memberState) upgrade() {
 	s.Version = formatVersion
@@ -96,9 +101,10 @@ func (s *memberState) upgrade() {
 
 // stateStore implements raft.StableStore, and holds the member's identity.
 type stateStore struct {
-	fileSystem    vfs.FS
-	configuration raft.Configuration
-	fail          func(error)
+	fileSystem vfs.FS
+	// listedFounders is Config.Members.
+	listedFounders []string
+	fail           func(error)
 
 	// term is the current term. A term matters after a restart only if the member voted or appended in
 	// it, so it is saved with the vote or before the append. That halves the syncs of an election.
@@ -148,29 +154,24 @@ func openStateStore(config Config, fail func(error)) (*stateStore, error) {
 	case state.ClusterID != config.ClusterID || state.Name != config.Name:
 		return nil, fmt.Errorf("the data directory belongs to member %q of cluster %q, not to member %q of cluster %q",
 			state.Name, state.ClusterID, config.Name, config.ClusterID)
-	case state.GroupID != 0 && !canAdoptMembers(state.Members, config.Members):
-		return nil, fmt.Errorf("the data directory belongs to members %q, not %q; the only permitted change adds two members to three",
-			state.Members, config.Members)
 	}
-	store := &stateStore{fileSystem: config.FS, fail: fail}
-	// A candidate asks the servers in order, and syncs its own vote before it asks the next. As the last, it syncs with the others.
-	peers := slices.DeleteFunc(slices.Clone(config.Members), func(name string) bool { return name == config.Name })
-	for _, name := range append(peers, config.Name) {
-		store.configuration.Servers = append(store.configuration.Servers, raft.Server{
-			ID: raft.ServerID(name), Address: raft.ServerAddress(name),
-		})
-	}
+	store := &stateStore{fileSystem: config.FS, listedFounders: config.Members, fail: fail}
 	store.term.Store(state.Term)
 	store.rebuild.Store(new(state.Rebuild))
 	store.saved.Store(&state)
 	return store, nil
 }
 
-// canAdoptMembers reports whether a disk of the group stored may serve the group configured. That holds if the
-// stored members are all kept, and form a quorum: the added ones then join as members that lost their disks.
-func canAdoptMembers(stored, configured []string) bool {
-	isRemoved := func(name string) bool { return !slices.Contains(configured, name) }
-	return !slices.ContainsFunc(stored, isRemoved) && len(stored) > len(configured)/2
+// listFounders returns the founders of the disk's group, or those of the cluster file if the disk is empty or outdated.
+func (s *stateStore) listFounders() []string {
+	if saved := s.saved.Load(); saved.Disk == diskValid || saved.Disk == diskIncomplete {
+		return saved.Members
+	}
+	return s.listedFounders
+}
+
+func (s *stateStore) getFounderConfiguration() configuration {
+	return newFounderConfiguration(s.listFounders(), s.saved.Load().Name)
 }
 
 func (s *stateStore) getSaved() memberState { return *s.saved.Load() }

@@ -53,6 +53,7 @@ func (s storage) load(config Config) (snapshot, error) {
 	switch {
 	case err == nil:
 		s.snapshots.storeStamps(value.position.Index, value.data)
+		s.snapshots.configuration.Store(&value.configuration)
 		s.snapshots.position.Store(new(value.position))
 		s.snapshots.size.Store(int64(len(value.data)))
 	case hasUnusableSnapshot:
@@ -145,7 +146,7 @@ func (s storage) startRun(state *memberState, lost loss, config Config) {
 	case state.Disk == diskIncomplete && lost.unbounded == nil:
 		state.Disk = diskValid
 	}
-	state.appendRun(config.Members)
+	state.appendRun(s.state.listFounders())
 }
 
 // isBelowFloor reports whether the log may lack an entry that this member has acknowledged.

@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
@@ -64,7 +65,7 @@ func (m *storageModel) mutate(t *rapid.T) ([]*raft.Log, error) {
 	base, last := m.snapshots.getPosition().Index, m.log.getLast().Index
 	if last > base && rapid.IntRange(0, 3).Draw(t, "operation") == 0 {
 		index := rapid.Uint64Range(base+1, last).Draw(t, "snapshotIndex")
-		if err := m.snapshots.write(snapshot{getPosition(m.entries[index-2]), getSnapshotData(index)}); err != nil {
+		if err := m.snapshots.write(snapshot{position: getPosition(m.entries[index-2]), data: getSnapshotData(index)}); err != nil {
 			return m.entries, err
 		}
 		return m.entries, m.log.DeleteRange(m.log.getFirst().Index, index)
@@ -115,7 +116,7 @@ func (m *storageModel) corrupt(t *rapid.T, sectorCount int) {
 }
 
 func TestInterruptedWriteIsAtomicAndIsNotDamage(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		model := newStorageModel(t)
 		for range 4 {
 			model.disk.FailFromMutation(rapid.IntRange(1, 12).Draw(t, "failingStep"))
@@ -141,7 +142,7 @@ func TestInterruptedWriteIsAtomicAndIsNotDamage(t *testing.T) {
 }
 
 func TestOneBadSectorAfterAPowerCutLosesNothing(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		model := newStorageModel(t)
 		model.cutPower(t)
 		model.corrupt(t, 1)
@@ -152,7 +153,7 @@ func TestOneBadSectorAfterAPowerCutLosesNothing(t *testing.T) {
 }
 
 func TestDamageIsNeverTakenForTheEndOfTheLog(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		model := newStorageModel(t)
 		model.disk.Crash()
 		model.corrupt(t, rapid.IntRange(2, 12).Draw(t, "sectorCount"))

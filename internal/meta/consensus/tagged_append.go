@@ -7,12 +7,12 @@ import (
 // A tagged append carries a request of this package over the library's RPC layer. It has no entries and follows a committed
 // one, so an older program can take it for a plain append.
 
-func (i *instance) sendTaggedAppend(peer, tag string, term uint64, committed position) (isSuccess bool, err error) {
-	request := newHeartbeat(i.config.Name, term)
+func (i *instance) sendTaggedAppend(peer server, tag string, term uint64, committed position) (isSuccess bool, err error) {
+	request := newHeartbeat(i.getServerID(), term)
 	request.PrevLogTerm, request.PrevLogEntry, request.LeaderCommitIndex = committed.Term, committed.Index, committed.Index
 	request.Leader = []byte(tag) //nolint:staticcheck // The library ignores this field if the header has an address.
 	var response raft.AppendEntriesResponse
-	err = i.network.AppendEntries("", raft.ServerAddress(peer), request, &response)
+	err = i.network.AppendEntries("", i.getTarget(peer), request, &response)
 	return response.Success, err
 }
 
@@ -31,7 +31,7 @@ func (m *Member) serveTaggedAppend(rpc raft.RPC, request *raft.AppendEntriesRequ
 	}
 	m.goroutines.Go(func() {
 		isSuccess, err := execute()
-		rpc.Respond(&raft.AppendEntriesResponse{RPCHeader: newHeader(m.config.Name), Term: m.state.term.Load(), Success: isSuccess}, err)
+		rpc.Respond(&raft.AppendEntriesResponse{RPCHeader: newHeader(m.getServerID()), Term: m.state.term.Load(), Success: isSuccess}, err)
 	})
 	return true
 }

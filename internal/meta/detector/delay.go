@@ -31,7 +31,9 @@ const (
 	busyThreshold = 400 * time.Millisecond
 	// Two pauses that outlast the lease within repeatedPausePeriod suffice, since each has cost a failover.
 	repeatedPausePeriod = 30 * time.Second
-	// More than one slow node in overloadDivisor is an overload of the cluster.
+	// minLagDelay is the least delay of a lagging node.
+	minLagDelay = 10 * time.Millisecond
+	// More than one slow node in overloadDivisor, outside a slow domain, is an overload of the cluster.
 	overloadDivisor = 8
 )
 
@@ -135,7 +137,7 @@ func (d *Detector) addDelays(node model.NodeID, report *wire.HealthReport) {
 func (d *Detector) takeDelays() []signalDelays {
 	for pair, roundTrip := range d.window.roundTrips {
 		for index, node := range pair {
-			if samples := &d.nodes[node].delays.samples[signalLink]; !d.IsImpaired(pair[1-index]) {
+			if samples := &d.nodes[node].delays.samples[signalLink]; d.nodes[pair[1-index]].isReference() {
 				*samples = append(*samples, roundTrip)
 			}
 		}
@@ -151,7 +153,7 @@ func (d *Detector) takeDelays() []signalDelays {
 			if kind == signalLink && len(samples) == 1 && !isImpaired {
 				continue // One slow link does not tell which end is slow.
 			}
-			if delays[index][kind] = getMedian(samples); len(samples) > 0 && !isImpaired {
+			if delays[index][kind] = getMedian(samples); len(samples) > 0 && state.isReference() {
 				working = append(working, delays[index][kind])
 			}
 		}
@@ -171,9 +173,10 @@ func (d *Detector) updateNoise(delays []signalDelays) {
 	for index, state := range d.nodes {
 		if state.impairment == wire.ImpairmentNone {
 			state.delays.recent[d.window.index] = max(delays[index][signalDisk], delays[index][signalLink])
-			peaks = append(peaks, slices.Max(state.delays.recent[:]))
 			state.delays.recentLinks[d.window.index] = delays[index][signalLink]
-			linkPeaks = append(linkPeaks, slices.Max(state.delays.recentLinks[:]))
+		}
+		if state.isReference() {
+			peaks, linkPeaks = append(peaks, slices.Max(state.delays.recent[:])), append(linkPeaks, slices.Max(state.delays.recentLinks[:]))
 		}
 	}
 	slices.Sort(peaks)
@@ -194,6 +197,20 @@ func (d *Detector) isUsualDelay(found outlier) bool {
 		return found.delay <= usualDelayFactor*d.window.noise
 	}
 	return found.delay <= usualDelayFactor*d.window.linkNoise
+}
+
+// GetRecentDelay returns the longest delay of node's disk or link in the last windows in which it was not impaired.
+func (d *Detector) GetRecentDelay(node model.NodeID) time.Duration {
+	if int(node) >= len(d.nodes) {
+		return 0
+	}
+	return slices.Max(d.nodes[node].delays.recent[:])
+}
+
+// IsLagging reports whether node's disk or link has recently been far slower than those of the others. That is too little for a
+// verdict, which moves data, but enough for a choice that costs nothing to revert.
+func (d *Detector) IsLagging(node model.NodeID) bool {
+	return d.GetRecentDelay(node) > max(minLagDelay, noiseFactor*d.window.noise)
 }
 
 // outlier is a node whose delay in one window is far above the baseline.
@@ -251,6 +268,7 @@ func (d *Detector) takeLoads(conditions Conditions) (isBusy []bool) {
 func (d *Detector) closeWindow(conditions Conditions) {
 	var outliers []outlier
 	slowCount, isBusy := 0, d.takeLoads(conditions)
+	d.markSlowDomain(conditions.GetLocation)
 	for index, delays := range d.takeDelays() {
 		node, state := model.NodeID(index), d.nodes[index]
 		state.delays.outlierDelays[d.window.index] = 0
@@ -260,11 +278,11 @@ func (d *Detector) closeWindow(conditions Conditions) {
 		} else if isOutlier {
 			outliers = append(outliers, found)
 		}
-		if state.impairment > wire.ImpairmentUnreachable && d.isSteady(node) {
+		if isSlow := isOutlier && !d.IsImpaired(node) || state.impairment > wire.ImpairmentUnreachable && d.isSteady(node); isSlow && !state.isInSlowDomain {
 			slowCount++
 		}
 	}
-	if conditions.IsRecovering || slowCount+len(outliers) > d.getMaxSlowCount() {
+	if conditions.IsRecovering || slowCount > d.getMaxSlowCount() {
 		return
 	}
 	for _, found := range outliers {

@@ -3,7 +3,7 @@
 //
 // Two rules blame a node. silence.go takes the smallest set of nodes that explains the unanswered probes. delay.go
 // takes the nodes whose disk, link or heartbeats are persistently far slower than the cluster's. Neither blames many
-// nodes at once, because then the cause is not theirs. See journal/node-health.md.
+// nodes at once, because then the cause is not theirs, unless domain.go finds them to be one rack or zone. See journal/node-health.md.
 package detector
 
 import (
@@ -34,6 +34,9 @@ type nodeState struct {
 	reportedAt, steadySince time.Duration
 	silences                []wire.PeerDelay
 	delays                  delayHistory
+	// wasFast is set for each signal that has been below its minDelay. isInSlowDomain holds for the last window.
+	wasFast        [signalCount]bool
+	isInSlowDomain bool
 
 	impairment wire.Impairment
 	// delay is the measurement behind impairment.
@@ -120,6 +123,7 @@ type Conditions struct {
 	IsRecovering bool
 	// GetRebuildRate returns the bytes per second that node sends and receives for a rebuild.
 	GetRebuildRate func(node model.NodeID) float64
+	GetLocation    func(node model.NodeID) Location
 }
 
 // Update applies the rules that are due, and returns the nodes that were blamed or cleared since the last call.

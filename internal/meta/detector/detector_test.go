@@ -24,6 +24,7 @@ type testCluster struct {
 	diskDelays, linkDelays map[model.NodeID]time.Duration
 	rebuildRates, logRates map[model.NodeID]float64
 	frozen                 []model.NodeID
+	locations              map[model.NodeID]Location
 }
 
 func newTestCluster(nodeCount model.NodeID) *testCluster {
@@ -32,6 +33,7 @@ func newTestCluster(nodeCount model.NodeID) *testCluster {
 		diskDelays: map[model.NodeID]time.Duration{}, linkDelays: map[model.NodeID]time.Duration{},
 	}
 	c.conditions = Conditions{Lease: testLease, GetRebuildRate: func(node model.NodeID) float64 { return c.rebuildRates[node] }}
+	c.conditions.GetLocation = func(node model.NodeID) Location { return c.locations[node] }
 	c.runFor(time.Second)
 	return c
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // copysetsPerNode is the number of node triples that one node belongs to. It bounds the node's peers at
-// about twice that, and with them its connections and the triples whose loss kills a partition.
+// about twice that, and with them its connections and the triples whose loss kills a partition (journal/placement-width.md).
 const copysetsPerNode = 12
 
 // Location is the failure domains of a node. Zone may be empty.
@@ -33,14 +33,32 @@ type candidateNode struct {
 	Location
 	// Load is the number of copies that the node holds.
 	Load int
+	// peerLocations holds the racks, within zones, of the nodes that share a copyset with it.
+	peerLocations map[Location]bool
 }
 
-// pickTarget returns the index of the first candidate with the lowest load, among those that overlap
-// least with holders. It returns -1 when every candidate is a holder.
+// countKnownRacks counts the pairs of c and one of holders in which one already has a peer in the rack of the other. When
+// one zone and one more rack return from a power cut, only a peer in that rack can hold a remote mark for a node of the zone.
+func (c candidateNode) countKnownRacks(holders []candidateNode) (count int) {
+	for _, holder := range holders {
+		if c.peerLocations[holder.Location] {
+			count++
+		}
+		if holder.peerLocations[c.Location] {
+			count++
+		}
+	}
+	return count
+}
+
+// pickTarget returns the index of the first candidate with the lowest load and then the fewest known racks, among those
+// that overlap least with holders. It returns -1 when every candidate is a holder.
 func pickTarget(candidates []candidateNode, holders []candidateNode) int {
 	best, bestOverlap := -1, 0
 	for index, candidate := range candidates {
-		if best >= 0 && bestOverlap == 0 && candidate.Load >= candidates[best].Load {
+		isBetter := best < 0 || candidate.Load < candidates[best].Load ||
+			candidate.Load == candidates[best].Load && candidate.countKnownRacks(holders) < candidates[best].countKnownRacks(holders)
+		if bestOverlap == 0 && !isBetter {
 			continue
 		}
 		overlap, isHolder := 0, false
@@ -48,7 +66,7 @@ func pickTarget(candidates []candidateNode, holders []candidateNode) int {
 			isHolder = isHolder || holder.Node == candidate.Node
 			overlap += candidate.MeasureOverlap(holder.Location)
 		}
-		if !isHolder && (best < 0 || overlap < bestOverlap || overlap == bestOverlap && candidate.Load < candidates[best].Load) {
+		if !isHolder && (best < 0 || overlap < bestOverlap || overlap == bestOverlap && isBetter) {
 			best, bestOverlap = index, overlap
 		}
 	}
@@ -58,12 +76,17 @@ func pickTarget(candidates []candidateNode, holders []candidateNode) int {
 // Place returns the nodes of each partition, the preferred primary first. locations is indexed by node, and has
 // at least model.ReplicaCount elements. The result depends on nothing else.
 func Place(locations []Location, partitionCount int) [][model.ReplicaCount]model.NodeID {
+	return placeInCopysets(locations, partitionCount, copysetsPerNode)
+}
+
+// placeInCopysets is Place with width copysets for each node.
+func placeInCopysets(locations []Location, partitionCount, width int) [][model.ReplicaCount]model.NodeID {
 	candidates := make([]candidateNode, len(locations))
 	for index, location := range locations {
-		candidates[index] = candidateNode{Node: model.NodeID(index), Location: location}
+		candidates[index] = candidateNode{Node: model.NodeID(index), Location: location, peerLocations: make(map[Location]bool)}
 	}
 	random := rand.New(rand.NewPCG(uint64(len(locations)), uint64(partitionCount)))
-	copysets := make([][model.ReplicaCount]model.NodeID, min(partitionCount, len(locations)*copysetsPerNode/model.ReplicaCount))
+	copysets := make([][model.ReplicaCount]model.NodeID, min(partitionCount, len(locations)*width/model.ReplicaCount))
 	for index := range copysets {
 		random.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
 		var members []candidateNode
@@ -71,6 +94,13 @@ func Place(locations []Location, partitionCount int) [][model.ReplicaCount]model
 			target := &candidates[pickTarget(candidates, members)]
 			target.Load++
 			copysets[index][slot], members = target.Node, append(members, *target)
+		}
+		for _, member := range members {
+			for _, peer := range members {
+				if peer.Zone != "" {
+					member.peerLocations[peer.Location] = true
+				}
+			}
 		}
 	}
 
@@ -85,6 +115,28 @@ func Place(locations []Location, partitionCount int) [][model.ReplicaCount]model
 		slices.SortStableFunc(nodes[:], func(a, b model.NodeID) int { return primaryCounts[a] - primaryCounts[b] })
 		primaryCounts[nodes[0]]++
 		partitions[index] = nodes
+	}
+	return partitions
+}
+
+// PlaceGroups is Place for the partitions of keyMap. Those of one slot group get the same nodes in the same order.
+func PlaceGroups(locations []Location, keyMap model.KeyMap) [][model.ReplicaCount]model.NodeID {
+	return placeGroupsInCopysets(locations, keyMap, copysetsPerNode)
+}
+
+func placeGroupsInCopysets(locations []Location, keyMap model.KeyMap, width int) [][model.ReplicaCount]model.NodeID {
+	groups := make([][]model.PartitionID, keyMap.GetGroupCount())
+	for partition := range model.PartitionID(keyMap.PartitionCount) {
+		group := &groups[keyMap.FindGroup(partition)]
+		*group = append(*group, partition)
+	}
+	// Each prefix of a placement is even, so every node gets its share of the larger groups.
+	slices.SortStableFunc(groups, func(a, b []model.PartitionID) int { return len(b) - len(a) })
+	partitions := make([][model.ReplicaCount]model.NodeID, keyMap.PartitionCount)
+	for index, nodes := range placeInCopysets(locations, len(groups), width) {
+		for _, partition := range groups[index] {
+			partitions[partition] = nodes
+		}
 	}
 	return partitions
 }

@@ -109,12 +109,12 @@ func TestPickTarget(t *testing.T) {
 	}{
 		"no candidate":                  {nil, -1},
 		"only holders":                  {holders, -1},
-		"holder with a lower load":      {[]candidateNode{{2, Location{Rack: "b"}, 0}, {3, Location{Rack: "a"}, 9}}, 1},
-		"unused rack before load":       {[]candidateNode{{3, Location{Rack: "b"}, 0}, {4, Location{Rack: "c"}, 9}, {5, Location{Rack: "a"}, 0}}, 1},
-		"least used rack before load":   {[]candidateNode{{3, Location{Rack: "a"}, 0}, {4, Location{Rack: "b"}, 9}}, 1},
-		"lowest load in an unused rack": {[]candidateNode{{3, Location{Rack: "c"}, 5}, {4, Location{Rack: "d"}, 4}, {5, Location{Rack: "c"}, 6}}, 1},
-		"lowest load in a used rack":    {[]candidateNode{{3, Location{Rack: "b"}, 5}, {4, Location{Rack: "b"}, 4}}, 1},
-		"first of equal candidates":     {[]candidateNode{{3, Location{Rack: "c"}, 5}, {4, Location{Rack: "d"}, 5}}, 0},
+		"holder with a lower load":      {[]candidateNode{{2, Location{Rack: "b"}, 0, nil}, {3, Location{Rack: "a"}, 9, nil}}, 1},
+		"unused rack before load":       {[]candidateNode{{3, Location{Rack: "b"}, 0, nil}, {4, Location{Rack: "c"}, 9, nil}, {5, Location{Rack: "a"}, 0, nil}}, 1},
+		"least used rack before load":   {[]candidateNode{{3, Location{Rack: "a"}, 0, nil}, {4, Location{Rack: "b"}, 9, nil}}, 1},
+		"lowest load in an unused rack": {[]candidateNode{{3, Location{Rack: "c"}, 5, nil}, {4, Location{Rack: "d"}, 4, nil}, {5, Location{Rack: "c"}, 6, nil}}, 1},
+		"lowest load in a used rack":    {[]candidateNode{{3, Location{Rack: "b"}, 5, nil}, {4, Location{Rack: "b"}, 4, nil}}, 1},
+		"first of equal candidates":     {[]candidateNode{{3, Location{Rack: "c"}, 5, nil}, {4, Location{Rack: "d"}, 5, nil}}, 0},
 	} {
 		require.Equal(t, test.expectedIndex, pickTarget(test.candidates, holders), name)
 	}

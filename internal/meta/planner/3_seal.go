@@ -13,7 +13,7 @@ import (
 func (p *Planner) proposeSeal(record *model.Record, decision *recovery.Decision, fence model.Ballot, event *metastate.Event) {
 	next := p.newSealedRecord(record, decision, fence, event)
 	p.markProven(decision)
-	p.GrantRole(next, model.RoleAssembler)
+	p.grantRole(next, model.RoleAssembler)
 	p.proposeRecord(next, event)
 }
 
@@ -35,8 +35,12 @@ func (p *Planner) newSealedRecord(
 		// A copy that misses the oldest ranges keeps writes that were given up, until its next checkpoint.
 		next.LostEntries = slices.Concat(record.LostEntries[max(0, len(record.LostEntries)-recovery.MaxLostRangeCount):], event.Loss.Entries)
 	}
-	if primary := record.FindServer(); decision.ReliesOnMark() || event.Loss != nil && p.mayBeUnfenced(record, decision) {
+	if primary := record.FindServer(); decision.ReliesOnMark() || decision.Problem != recovery.ProblemNone && p.mayBeUnfenced(record, decision) {
 		p.addUnfencedPrimary(next, primary)
+	}
+	if p.loneWitnessFence = 0; decision.ReliesOnMark() && !record.Sealed {
+		witness := decision.Survivors[slices.IndexFunc(decision.Survivors, func(survivor recovery.Survivor) bool { return survivor.Witness })].Member.Node
+		p.loneWitness, p.loneWitnessFence = model.WitnessRun{Node: witness, Run: record.FindCopy(witness).Run}, fence
 	}
 	if p.inheritedLimit = 0; !record.Rebuilt && event.Loss == nil {
 		p.inheritedLimit = record.DecreeLimit

@@ -37,9 +37,12 @@ func (c *Cluster) listReachedHolders(witness model.WitnessRun) (runs []model.Wit
 	return runs
 }
 
-// PruneDiskProofs removes from next the proofs that no mark can refute any more, and those that have stopped the partition.
+// PruneDiskProofs removes from next the proofs that no mark can refute any more, and those whose stop is approved.
 func (c *Cluster) PruneDiskProofs(next *model.Record) {
 	isObsolete := func(proof model.DiskProof) bool {
+		if slices.ContainsFunc(next.Contradictions, proof.IsStoppedBy) {
+			return false // A late witness may end the stop.
+		}
 		return !c.mayBeRefuted(&proof) || next.HasContradiction(proof.NewContradiction(next.Partition))
 	}
 	if slices.ContainsFunc(next.DiskProofs, isObsolete) {
@@ -49,7 +52,7 @@ func (c *Cluster) PruneDiskProofs(next *model.Record) {
 
 // mayBeRefuted reports whether each witness of proof has missed a mark, or has a holder that may still answer.
 func (c *Cluster) mayBeRefuted(proof *model.DiskProof) bool {
-	return !slices.ContainsFunc(proof.Witnesses, func(witness model.WitnessRun) bool {
+	return !slices.ContainsFunc(proof.ListWitnesses(), func(witness model.WitnessRun) bool {
 		run := c.State.GetNode(witness.Node).FindMarkedRun(witness.Run)
 		return run == nil || run.End == 0 || !c.MayMissMark(run)
 	})

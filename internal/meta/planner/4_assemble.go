@@ -73,7 +73,7 @@ func (p *Planner) planSealed(record *model.Record) {
 	case isReaderUnusable || reader != nil && successor != nil && successor != reader:
 		// A reader that is replaced must first be recorded as a lease holder.
 		next.FindCopy(reader.Node).Role = model.RoleAssembler
-		p.GrantRole(next, model.RoleAssembler)
+		p.grantRole(next, model.RoleAssembler)
 		p.proposeRecord(next, nil)
 	case len(writable) >= 2:
 		p.planOpening(record, next, writable, assemblingCount, completedAt)
@@ -83,28 +83,42 @@ func (p *Planner) planSealed(record *model.Record) {
 		if hasEnough {
 			p.setDeadline(p.ChangedAt + thirdAssemblerDelay)
 		}
-		added := !hasEnough && !awaitsEvidence && p.addAssemblers(next, len(complete) > 0 || p.IsRestoring || record.LastSeal().Position.Decree == 0)
-		switch {
-		case added:
-			p.proposeRecord(next, nil)
-		case successor == nil || successor == reader:
-			p.enterPhaseIf(assemblingCount > 0 || p.IsRestoring, record, PhaseAssembling)
-		case assemblingCount > 0 && p.Now < completedAt+readerDelay:
-			p.setDeadline(completedAt + readerDelay)
-		case record.LastSeal().Approved && p.awaitUnfencedPrimary(record, complete):
-			// No mark holder keeps the old write set from committing.
-		case !p.awaitLeases(record, successor.Run):
-			next.FindCopy(successor.Node).Role, next.LeaseHolders = model.RoleReader, nil
-			p.proposeRecord(next, &metastate.Event{Kind: metastate.EventReader, Reason: "one replica holds the sealed position"})
+		p.shortage = shortage{append(p.shortage.complete[:0], complete...), successor, completedAt, assemblingCount}
+		mayAdd := !hasEnough && !awaitsEvidence
+		// A new copy needs a source: a complete replica, the archive, or an empty history.
+		if mayAdd && (len(complete) > 0 || p.IsRestoring || record.LastSeal().Position.Decree == 0) {
+			p.actions.Step, p.actions.Draft = StepNewCopy, next
+		} else {
+			p.planShortage(record, next, mayAdd && p.grantRole(next, model.RoleAssembler))
 		}
 	}
 }
 
-// addAssemblers gives the role to live copies that lack it, and to new nodes when a complete replica or the archive can
-// supply them. It reports whether it changed next.
-func (p *Planner) addAssemblers(next *model.Record, hasSource bool) bool {
-	added := hasSource && p.PlanNewCopy(next)
-	return p.GrantRole(next, model.RoleAssembler) || added
+// shortage describes a sealed partition with fewer than two writable copies.
+type shortage struct {
+	complete []*model.Copy
+	// successor is the best of complete, or nil.
+	successor       *model.Copy
+	completedAt     time.Duration
+	assemblingCount int
+}
+
+// planShortage proposes next if assemblers were added to it. Otherwise it awaits a second replica, or appoints the lone reader.
+func (p *Planner) planShortage(record, next *model.Record, added bool) {
+	successor, reader := p.shortage.successor, record.FindServer()
+	switch completedAt, assemblingCount := p.shortage.completedAt, p.shortage.assemblingCount; {
+	case added:
+		p.proposeRecord(next, nil)
+	case successor == nil || successor == reader:
+		p.enterPhaseIf(assemblingCount > 0 || p.IsRestoring, record, PhaseAssembling)
+	case assemblingCount > 0 && p.Now < completedAt+readerDelay:
+		p.setDeadline(completedAt + readerDelay)
+	case record.LastSeal().Approved && p.awaitUnfencedPrimary(record, p.shortage.complete):
+		// No mark holder keeps the old write set from committing.
+	case !p.awaitLeases(record, successor.Run):
+		next.FindCopy(successor.Node).Role, next.LeaseHolders = model.RoleReader, nil
+		p.proposeRecord(next, &metastate.Event{Kind: metastate.EventReader, Reason: "one replica holds the sealed position"})
+	}
 }
 
 // isSealReachable reports whether the live nodes are proven to hold the sealed position between them, and

@@ -77,7 +77,7 @@ func (p *Planner) proposeOpen(next *model.Record, writable []*model.Copy, seal *
 	}
 	metastate.SetWriteSet(next)
 	if len(next.WriteSet) < model.ReplicaCount && !p.IsRecoveringMany() {
-		p.GrantRole(next, model.RoleLearner)
+		p.grantRole(next, model.RoleLearner)
 	}
 	next.Sealed, next.Ballot, next.LeaseHolders = false, p.issueBallot(next), nil
 	next.DecreeLimit = max(max(next.LastSeal().Position.Decree, next.LostThrough)+model.MinDecreeLead, p.inheritedLimit)

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -42,7 +43,7 @@ func (c *Cluster) GetServiceEnd(view *View, holder model.LeaseHolder) time.Durat
 func (p *Planner) awaitLeases(record *model.Record, successor model.RunID) (isWaiting bool) {
 	for _, holder := range record.LeaseHolders {
 		if end := p.GetServiceEnd(&p.View, holder); holder.Run != successor && p.Now < end {
-			p.setDeadline(end)
+			p.awaitServiceEnd(end)
 			p.actions.AwaitedNodes = append(p.actions.AwaitedNodes, holder.Member.Node)
 			return true
 		}
@@ -50,8 +51,13 @@ func (p *Planner) awaitLeases(record *model.Record, successor model.RunID) (isWa
 	return false
 }
 
+func (p *Planner) awaitServiceEnd(end time.Duration) {
+	p.FormerServiceEnd = max(p.FormerServiceEnd, end)
+	p.setDeadline(end)
+}
+
 // The only member that answers a fence may be a copy of a running process. The old write set then has no fenced member, and
-// serves until its primary's isolation timeout.
+// serves until its primary's isolation timeout, or until that process has lost its mark holders.
 
 // awaitUnfencedPrimary reports whether the primary in Record.UnfencedPrimary may still serve beside the copies in writable.
 // If so, the partition is planned again when that ends.
@@ -73,10 +79,32 @@ func (p *Planner) awaitUnfencedPrimary(record *model.Record, writable []*model.C
 	if primary.Run != p.getRun(primary.Member.Node) {
 		renewedAt = min(renewedAt, lease.FormerRenewedAt)
 	}
-	isolatedAt := AddDrift(renewedAt, p.Definition.Settings.IsolationTimeout)
-	if fencedCount >= 2 || p.Now >= isolatedAt {
+	if fencedCount >= 2 {
 		return false
 	}
-	p.setDeadline(isolatedAt)
+	serviceEnd := min(AddDrift(renewedAt, p.Definition.Settings.IsolationTimeout), p.getWitnessServiceEnd(record))
+	if p.Now >= serviceEnd {
+		return false
+	}
+	p.awaitServiceEnd(serviceEnd)
 	return true
+}
+
+// getWitnessServiceEnd returns the time from which the former run of record's lone witness certainly confirms no read, or
+// math.MaxInt64. While its holders may still supply that time, the partition is planned again periodically.
+func (p *Planner) getWitnessServiceEnd(record *model.Record) time.Duration {
+	if p.loneWitnessFence != record.Ballot {
+		return math.MaxInt64
+	}
+	run := p.State.GetNode(p.loneWitness.Node).FindMarkedRun(p.loneWitness.Run)
+	if run == nil {
+		return math.MaxInt64
+	}
+	fencedAt, isFenced := p.FindMarkFenceTime(run)
+	if !isFenced {
+		p.setDeadline(p.Now + FenceRetryInterval)
+		return math.MaxInt64
+	}
+	renewedAt := p.GetLease(p.loneWitness.Node).FormerRenewedAt
+	return max(AddDrift(renewedAt, p.Definition.Settings.Lease), AddDrift(max(fencedAt, renewedAt), model.HolderPingTimeout))
 }

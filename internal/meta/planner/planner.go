@@ -21,8 +21,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// Cluster is the part of the view that all partitions of one leadership share. Only PlanNewCopy, PlanLearners and
-// GrantRole for a learner change the leader.
+// Cluster is the part of the view that all partitions of one leadership share. None of its functions changes the leader.
 type Cluster struct {
 	// Clock stamps seals and StageTimes. No step depends on it.
 	Clock interface {
@@ -45,18 +44,17 @@ type Cluster struct {
 	HoldsRole          func(model.Copy) bool
 	LacksCopy          func(model.NodeID, model.PartitionID) bool
 	IsNewCopy          func(model.PartitionID, model.NodeID) bool
+	GetRecentDelay     func(model.NodeID) time.Duration
 	GetLease           func(model.NodeID) Lease
 	FindRunFailure     func(model.Copy) (cause string, since time.Duration)
 	DescribeImpairment func(model.NodeID) string
 	ListUnheardHolders func(*model.MarkedRun) []model.MarkHolder
 	MayMissMark        func(*model.MarkedRun) bool
 	IsMarkReached      func(model.GrantID) bool
-	// GrantRole gives role to the live copies that the rebuild admits. PlanNewCopy queues a request for a new copy with the
-	// rebuild, or adds the admitted one. Both report whether they changed next.
-	GrantRole   func(next *model.Record, role model.Role) bool
-	PlanNewCopy func(next *model.Record) bool
-	// PlanLearners has the rebuild appoint, promote or retire the copies outside the write set. It reports whether that took a change.
-	PlanLearners func(*model.Record) bool
+	FindMarkFenceTime  func(*model.MarkedRun) (fencedAt time.Duration, isFenced bool)
+	MayBeBackup        func(model.NodeID) bool
+	// AwaitsAdmission reports whether the copy on a node gets no role in next, because it would fetch the whole partition.
+	AwaitsAdmission func(next *model.Record, node model.NodeID) bool
 }
 
 // Lease is what the leader knows of the leases of one node's runs.
@@ -71,6 +69,8 @@ type Lease struct {
 	// HeardAt is the time of the run's last message.
 	HeardAt     time.Duration
 	IsConnected bool
+	// DroppedAt is when the run last left a write set while it counted as alive.
+	DroppedAt time.Duration
 	// StoppedRun is the last earlier run that is known to have stopped cleanly, or 0.
 	StoppedRun model.RunID
 }
@@ -89,8 +89,23 @@ type View struct {
 	Verdicts   recovery.MarkVerdicts
 }
 
+// CallerStep is a step of a plan that changes the state of the rebuild. The caller takes it, and then calls Resume.
+type CallerStep uint8
+
+const (
+	// StepNone marks a complete plan.
+	StepNone CallerStep = iota
+	// StepLearners appoints, promotes or retires the copies outside the write set. Its result tells whether it has proposed a record.
+	StepLearners
+	// StepNewCopy requests a new copy, or adds the admitted one to Actions.Draft. Its result tells whether it has changed that.
+	StepNewCopy
+)
+
 // Actions is the result of one plan. It is valid until the Planner's next call.
 type Actions struct {
+	// The other actions are incomplete unless Step is StepNone. Draft is the next record of StepNewCopy.
+	Step  CallerStep
+	Draft *model.Record
 	// Fence is to be sent to FencedNodes. The evidence of OverdueNodes is late enough for an alarm.
 	Fence                     wire.FenceItem
 	FencedNodes, OverdueNodes []model.NodeID
@@ -122,6 +137,7 @@ type Planner struct {
 	Cluster
 	View
 	actions        Actions
+	shortage       shortage
 	evidenceBuffer [2 * model.ReplicaCount]model.Evidence
 }
 
@@ -132,7 +148,24 @@ func (p *Planner) Plan(view View) *Actions {
 	} else {
 		p.planServing(view.Record)
 	}
-	p.planApprovalEnd(view.Record)
+	if p.actions.Step == StepNone {
+		p.planApprovalEnd(view.Record)
+	}
+	return &p.actions
+}
+
+// Resume completes the last plan with the result of its CallerStep.
+func (p *Planner) Resume(hasChanged bool) *Actions {
+	switch step := p.actions.Step; {
+	case step == StepNone:
+		panic("Resume needs a plan with a CallerStep")
+	case step == StepNewCopy:
+		p.planShortage(p.Record, p.actions.Draft, p.grantRole(p.actions.Draft, model.RoleAssembler) || hasChanged)
+	case !hasChanged:
+		p.planLimitOrHandoff(p.Record)
+	}
+	p.actions.Step, p.actions.Draft = StepNone, nil
+	p.planApprovalEnd(p.Record)
 	return &p.actions
 }
 
@@ -150,12 +183,12 @@ func (p *Planner) Decide(view View, reason string) (decision recovery.Decision, 
 	return decision, incomplete, &p.actions
 }
 
-// SealApproved seals a result of Decide whose loss an operator has accepted in approval.
-func (p *Planner) SealApproved(view View, decision *recovery.Decision, approval *metastate.Event) *Actions {
+// SealBestCopy seals a result of Decide that has a Problem. Either event is an approval, or decision.IsProvenByMarks is set.
+func (p *Planner) SealBestCopy(view View, decision *recovery.Decision, event *metastate.Event) *Actions {
 	if p.reset(view); view.Record.Sealed {
-		p.proposeSeal(view.Record, decision, p.issueBallot(view.Record), approval)
+		p.proposeSeal(view.Record, decision, p.issueBallot(view.Record), event)
 	} else {
-		p.proposeSeal(p.GetArchiveAnswer(view.Record).CompleteRecord(view.Record), decision, p.Round.Ballot, approval)
+		p.proposeSeal(p.GetArchiveAnswer(view.Record).CompleteRecord(view.Record), decision, p.Round.Ballot, event)
 	}
 	return &p.actions
 }

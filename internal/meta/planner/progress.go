@@ -51,6 +51,8 @@ type Progress struct {
 	Handoff      Handoff
 	// LostBlocksUntil is when the last report of lost blocks expires.
 	LostBlocksUntil time.Duration
+	// FormerServiceEnd is the end of the lease or the isolation timeout that the last planning has awaited, or 0.
+	FormerServiceEnd time.Duration
 	// ChangedAt is when the current epoch was applied, or when the leadership began.
 	ChangedAt time.Duration
 	// Requests holds the replicas' requests that the record does not reflect yet.
@@ -64,6 +66,9 @@ type Progress struct {
 	// inheritedLimit is the decree limit before a recovery. It reflects the partition's load, so the writes that have queued
 	// meanwhile need not wait for a higher one.
 	inheritedLimit model.Decree
+	// loneWitness is the former run of the only witness, while the record has an UnfencedPrimary and the ballot loneWitnessFence.
+	loneWitness      model.WitnessRun
+	loneWitnessFence model.Ballot
 	// lastBallot is the highest ballot that this leadership has issued.
 	lastBallot model.Ballot
 	// provenBy lists the runs that together hold the sealed position, if proven is set.
@@ -107,7 +112,7 @@ func (p *Progress) StartPlanning(record *model.Record) {
 		grant := record.FindCopy(request.Node)
 		return request.Ballot != record.Ballot || grant == nil || grant.Since != request.Since
 	})
-	p.IsRestoring = p.IsRestoring && record.Sealed
+	p.IsRestoring, p.FormerServiceEnd = p.IsRestoring && record.Sealed, 0
 	p.enterPhaseIf(!record.Sealed, record, PhaseServing)
 }
 

@@ -45,7 +45,14 @@ func (p *Planner) planServing(record *model.Record) {
 		// Each step below counts on the members and learners being alive. A limit is the primary's own request.
 		p.actions.ChangesLimit = p.FindLimitChange(record) != nil
 	case p.planEviction(record, primary), p.planDeletion(record, primary), p.planDrain(record), p.dropLeavingBackups(record):
-	case p.PlanLearners(record):
+	default:
+		p.actions.Step = StepLearners
+	}
+}
+
+// planLimitOrHandoff follows a StepLearners that has proposed nothing.
+func (p *Planner) planLimitOrHandoff(record *model.Record) {
+	switch primary := record.FindServer(); {
 	case p.FindLimitChange(record) != nil:
 		p.actions.ChangesLimit = true
 	case p.requestHandoff(record, primary):
@@ -106,17 +113,12 @@ func (p *Progress) FindLimitChange(record *model.Record) *metastate.LimitChange 
 	return nil
 }
 
-// IsLeaving reports whether holder is to be replaced although it may still work.
-func (c *Cluster) IsLeaving(holder *model.Copy) bool {
-	return holder.Leaving || c.State.GetNode(holder.Node).Decommissioned
-}
-
 // dropLeavingBackups drops the leaving backups of a write set that is complete without them, and reports whether it did.
 func (p *Planner) dropLeavingBackups(record *model.Record) bool {
 	var leaving []*model.Copy
 	stayingCount := 0
 	for index := range record.Copies {
-		if holder := &record.Copies[index]; holder.Role.IsMember() && !p.IsLeaving(holder) {
+		if holder := &record.Copies[index]; holder.Role.IsMember() && !p.State.IsLeaving(holder) {
 			stayingCount++
 		} else if holder.Role == model.RoleBackup {
 			leaving = append(leaving, holder)

@@ -116,6 +116,10 @@ func (p *Planner) requestHandoff(record *model.Record, primary *model.Copy) (isA
 		p.setDeadline(dueAt)
 		return false
 	}
+	if p.GetRecentDelay(record.Copies[preferred].Node) > EvidenceTimeout {
+		p.setDeadline(p.Now + handoffDelay)
+		return false // Its evidence would come too late, and the partition would reopen without it.
+	}
 	p.actions.QueuesHandoff = p.HandoffPhase == HandoffNone
 	return p.HandoffPhase == HandoffAdmitted
 }

@@ -43,13 +43,26 @@ func (e *evidence) findDisk(name string) *disk {
 // isEmpty reports whether the data directory has never belonged to the cluster.
 func (d *disk) isEmpty() bool { return d.Definition == nil && len(d.Records) == 0 }
 
+// listRunSequences returns each list of consecutive runs that the disk continues.
+func (d *disk) listRunSequences() [][]model.RunID {
+	sequences := [][]model.RunID{d.Runs}
+	for _, earlier := range d.EpochRuns {
+		sequences = append(sequences, earlier.Runs)
+	}
+	return sequences
+}
+
 // continuesRun reports whether the disk has everything that run has stored, as far as its node can tell.
-func (d *disk) continuesRun(run model.RunID) bool { return run != 0 && slices.Contains(d.Runs, run) }
+func (d *disk) continuesRun(run model.RunID) bool {
+	return run != 0 && slices.Contains(slices.Concat(d.listRunSequences()...), run)
+}
 
 // findNextRun returns the run that has followed run on the disk, or 0.
 func (d *disk) findNextRun(run model.RunID) model.RunID {
-	if index := slices.Index(d.Runs, run); index >= 0 && index+1 < len(d.Runs) {
-		return d.Runs[index+1]
+	for _, runs := range d.listRunSequences() {
+		if index := slices.Index(runs, run); index >= 0 && index+1 < len(runs) {
+			return runs[index+1]
+		}
 	}
 	return 0
 }
@@ -110,6 +123,9 @@ func (e *evidence) checkOrigins() error {
 		for _, run := range held.Runs {
 			origin = cmp.Or(origin, originOfRun[run]) // A new disk can store its first records before its definition.
 		}
+		if origin == 0 {
+			origin = e.findOriginOfRevision(held.Newest) // A disk can also lose its definition, with the runs that records name.
+		}
 		if origin = cmp.Or(origin, model.UnrecordedOrigin); len(held.Records) > 0 && !slices.Contains(e.Request.Gone, held.name) {
 			namesByOrigin[origin] = append(namesByOrigin[origin], held.name)
 		}
@@ -124,6 +140,20 @@ func (e *evidence) checkOrigins() error {
 		}
 	}
 	return nil
+}
+
+// findOriginOfRevision returns the origin of a disk that knows the service epoch of revision, or 0. No two bootstraps share an
+// epoch, because its tie-breaker is random.
+func (e *evidence) findOriginOfRevision(revision model.Revision) uint64 {
+	if revision.Epoch.IsZero() {
+		return 0
+	}
+	for _, held := range e.disks {
+		if held.Definition != nil && (held.Newest.Epoch == revision.Epoch || held.Lineage.Contains(revision)) {
+			return held.Definition.Origin
+		}
+	}
+	return 0
 }
 
 // getHighestEpoch returns the highest service epoch of the members' log and of the disks.

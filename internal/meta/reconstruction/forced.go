@@ -187,6 +187,9 @@ func (e *evidence) restoreNodes(state, base *metastate.State) {
 		}
 		stored.Prior = &metastate.PriorEvidence{}
 		if held := e.findDisk(name); held != nil && held.Address.Name == name {
+			if held.Address.Run != 0 {
+				stored.Prior.Generation = held.Generation
+			}
 			held.addPriorEvidence(stored)
 			held.registerRun(stored, node)
 		}

@@ -64,7 +64,12 @@ func TestRebuildRefusesUnusableNodesBeforeItFences(t *testing.T) {
 		},
 		"a program that supports it on n1": func(c *testCluster, _ *api.MetaRebuildRequest) { c.nodes[1].dump.Software.Max = 3 },
 		"groups [[n0 n2] [n1]]": func(c *testCluster, _ *api.MetaRebuildRequest) {
-			c.nodes[1].dump.Definition, c.nodes[1].dump.Runs = nil, []model.RunID{5} // format version 1
+			dump := &c.nodes[1].dump
+			dump.Definition, dump.Runs, dump.Newest.Epoch = nil, []model.RunID{5}, model.ServiceEpoch{} // format version 1
+		},
+		"groups [[n0 n1] [n2]]": func(c *testCluster, _ *api.MetaRebuildRequest) {
+			dump := &c.nodes[2].dump
+			dump.Definition, dump.Runs, dump.Newest.Epoch.TieBreaker = nil, []model.RunID{5}, 9 // another bootstrap
 		},
 		"n0 as node 0, and the cluster file as node 2": func(c *testCluster, _ *api.MetaRebuildRequest) {
 			for _, node := range c.nodes {
@@ -79,6 +84,12 @@ func TestRebuildRefusesUnusableNodesBeforeItFences(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 		require.Equal(t, c.first.Applied.Epoch, c.nodes[0].dump.Disk.Epoch)
 	}
+}
+
+func TestDiskWithoutADefinitionHasTheOriginOfItsEpoch(t *testing.T) {
+	c := newTestCluster(t, 3, 1)
+	c.nodes[1].dump.Definition, c.nodes[1].dump.Runs = nil, []model.RunID{5}
+	require.Equal(t, c.first.Definition.Origin, c.forceRebuild("").Command.Rebuild.Definition.Origin)
 }
 
 // Each partition has an incompressible history of the maximal size, so the snapshot exceeds wire.MaxMessageSize.

@@ -183,7 +183,8 @@ func (r *repetition) mapGenerations(proven *metastate.State) map[model.Member]mo
 			revision := state.GetNode(node).ForeignRevision
 			return revision != nil && !proven.Contains(*revision)
 		})
-		if isKnown && held.continuesRun(former.Address.Run) && held.continuesRun(present.Address.Run) && !wasForeign {
+		if isKnown && held.continuesRun(former.Address.Run) && held.continuesRun(present.Address.Run) && !wasForeign &&
+			former.MinLogEnd == 0 { // No service has compared the log with that end.
 			generations[model.Member{Node: node, Generation: former.Generation}] = present.Generation
 		}
 	}

@@ -22,6 +22,8 @@ const (
 	RuleTwoWitnesses Rule = "two_witnesses"
 	// RuleRemoteMark: the log of the only witness reaches a mark that another node has stored for it.
 	RuleRemoteMark Rule = "remote_mark"
+	// RuleMarkedDecree: the best copy reaches the last decree in the marks of the write set. Decide never returns it.
+	RuleMarkedDecree Rule = "marked_decree"
 	// RuleAllCopies: the record was rebuilt from the replicas, so only the longest of all copies is safe.
 	RuleAllCopies Rule = "all_copies"
 	// RuleNone: nothing but the decree limit bounds the history.
@@ -78,6 +80,8 @@ type Decision struct {
 	// TableState and Tables tell whether Loss.Blocks is complete. They are zero without a Loss, and for a contradiction.
 	TableState TableState
 	Tables     model.TableVerification
+	// IsProvenByMarks is set by ApplyMarks if Loss has no decree and no block, and no single holder can have made it so.
+	IsProvenByMarks bool
 }
 
 // GetVerdict returns VerdictProven, VerdictUnproven or VerdictDamaged.

@@ -23,10 +23,15 @@ func NewDiskProof(record *model.Record, decision *Decision, sealTime int64) *mod
 			proof.Witnesses = append(proof.Witnesses, model.WitnessRun{Node: survivor.Member.Node, Run: record.FindCopy(survivor.Member.Node).Run})
 		}
 	}
+	for _, member := range record.WriteSet {
+		if !slices.ContainsFunc(proof.Witnesses, func(witness model.WitnessRun) bool { return witness.Node == member.Node }) {
+			proof.AbsentMembers = append(proof.AbsentMembers, model.AbsentMember{Member: member, Run: record.FindCopy(member.Node).Run})
+		}
+	}
 	return proof
 }
 
 // IsRefuted reports whether the log of every witness of proof has ended below a mark.
 func (v MarkVerdicts) IsRefuted(proof *model.DiskProof) bool {
-	return !slices.ContainsFunc(proof.Witnesses, func(witness model.WitnessRun) bool { return v[witness.Run] != MarkMissed })
+	return !slices.ContainsFunc(proof.ListWitnesses(), func(witness model.WitnessRun) bool { return v[witness.Run] != MarkMissed })
 }

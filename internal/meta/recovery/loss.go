@@ -15,6 +15,8 @@ const (
 	SourceSeal        = "seal"
 	SourceWitness     = "witness"
 	SourceDecreeLimit = "decree_limit"
+	// SourceRemoteMark is the result of FindMarkBound, or the end of the best copy if that is later.
+	SourceRemoteMark = "remote_mark"
 	// SourceBlock marks a report of lost table blocks only. Its decree range is empty.
 	SourceBlock = "block"
 )
@@ -59,16 +61,21 @@ func reportLoss(record *model.Record, decision *Decision, end bound, readable re
 		return nil
 	}
 
+	loss.Token = loss.computeToken(record, kept)
+	return loss
+}
+
+// computeToken identifies the report that keeps the history of record through kept.
+func (l *Loss) computeToken(record *model.Record, kept model.Position) string {
 	hash := sha256.New()
-	_, _ = fmt.Fprintln(hash, record.Partition, record.Epoch, kept, loss.First, loss.Last)
-	for _, block := range loss.Blocks {
+	_, _ = fmt.Fprintln(hash, record.Partition, record.Epoch, kept, l.First, l.Last)
+	for _, block := range l.Blocks {
 		_, _ = fmt.Fprintln(hash, block.File, block.Block)
 	}
-	for _, decrees := range loss.Entries {
+	for _, decrees := range l.Entries {
 		_, _ = fmt.Fprintln(hash, decrees)
 	}
-	loss.Token = formatToken(record, hash.Sum(nil))
-	return loss
+	return formatToken(record, hash.Sum(nil))
 }
 
 // reportDecrees sets the decrees at risk, and extends decision.Point past the entries that no survivor has intact.
@@ -99,7 +106,7 @@ func (l *Loss) reportDecrees(record *model.Record, decision *Decision, end bound
 	} else if l.ToTime == 0 {
 		l.ToTime = findTimeAtOrAfter(decision.Survivors, l.Last)
 	}
-	l.reportKnownKeys(record, decision)
+	l.reportKnownKeys(record, decision, nil)
 }
 
 // coverLostSeals extends the report of a rebuilt record to every decree that is not known to be committed. A seal that only
@@ -140,18 +147,23 @@ func listLostBlocks(record *model.Record, survivors []Survivor) []model.LostBloc
 	return slices.CompactFunc(blocks, func(a, b model.LostBlock) bool { return a.Compare(b) == 0 })
 }
 
-// reportKnownKeys sets Keys and HasAllKeys.
-func (l *Loss) reportKnownKeys(record *model.Record, decision *Decision) {
+// reportKnownKeys sets Keys and HasAllKeys from the survivors and from marked.
+func (l *Loss) reportKnownKeys(record *model.Record, decision *Decision, marked []model.KnownKey) {
 	atRisk := slices.Clip(l.Entries)
 	if decision.Point.Decree < l.Last {
 		atRisk = append(atRisk, model.DecreeRange{First: decision.Point.Decree + 1, Last: l.Last})
 	}
-	var decrees []model.Decree
 	for _, survivor := range decision.Survivors {
-		for _, known := range survivor.Keys {
-			if model.ContainsDecree(atRisk, known.Decree) && !record.IsVoid(model.Position{Ballot: known.Ballot, Decree: known.Decree}) {
-				l.Keys, decrees = append(l.Keys, known.Key), append(decrees, known.Decree)
-			}
+		marked = append(slices.Clip(marked), survivor.Keys...)
+	}
+	var decrees []model.Decree
+	l.Keys = nil
+	for _, known := range marked {
+		if !model.ContainsDecree(atRisk, known.Decree) || record.IsVoid(model.Position{Ballot: known.Ballot, Decree: known.Decree}) {
+			continue
+		}
+		if decrees = append(decrees, known.Decree); !known.IsNoWrite {
+			l.Keys = append(l.Keys, known.Key)
 		}
 	}
 	slices.SortFunc(l.Keys, bytes.Compare)

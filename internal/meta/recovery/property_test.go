@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
 const modelNodeCount = 5
@@ -149,7 +150,7 @@ func (m *partitionModel) findReadableEnd(survivors []testLog) (end model.Decree)
 }
 
 func TestDecisionIsIndependentOfEvidenceOrder(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		m := drawModel(t)
 		survivors := m.drawSurvivors(t)
 		evidence := listEvidence(survivors...)
@@ -159,30 +160,28 @@ func TestDecisionIsIndependentOfEvidenceOrder(t *testing.T) {
 	})
 }
 
-// checkRoundCount multiplies rapid's number of cases, since a rule decides only a small share of them.
-const checkRoundCount = 30
+// caseCountFactor multiplies rapid's number of cases, since a rule decides only a small share of them.
+const caseCountFactor = 30
 
 func TestDecisionLosesNoCommittedDecreeUnreported(t *testing.T) {
 	rules, problems := make(map[Rule]bool), make(map[Problem]bool)
-	for range checkRoundCount {
-		rapid.Check(t, func(t *rapid.T) {
-			m := drawModel(t)
-			survivors := m.drawSurvivors(t)
-			decision := Decide(m.record, m.saved, listEvidence(survivors...))
-			rules[decision.Rule], problems[decision.Problem] = true, true
+	propertytest.CheckMultiple(t, caseCountFactor, func(t *rapid.T) {
+		m := drawModel(t)
+		survivors := m.drawSurvivors(t)
+		decision := Decide(m.record, m.saved, listEvidence(survivors...))
+		rules[decision.Rule], problems[decision.Problem] = true, true
 
-			readableEnd := m.findReadableEnd(survivors)
-			require.LessOrEqual(t, decision.Point.Decree, readableEnd)
-			require.Equal(t, testLog{entries: m.history}.getPosition(decision.Point.Decree), decision.Point)
-			require.LessOrEqual(t, decision.Floor, m.committed)
-			if decision.Problem == ProblemNone {
-				require.GreaterOrEqual(t, decision.Point.Decree, m.committed)
-			} else {
-				require.Equal(t, readableEnd+1, decision.Loss.First, "the best copy is the longest that can be read")
-				require.GreaterOrEqual(t, decision.Loss.Last, m.committed)
-			}
-		})
-	}
+		readableEnd := m.findReadableEnd(survivors)
+		require.LessOrEqual(t, decision.Point.Decree, readableEnd)
+		require.Equal(t, testLog{entries: m.history}.getPosition(decision.Point.Decree), decision.Point)
+		require.LessOrEqual(t, decision.Floor, m.committed)
+		if decision.Problem == ProblemNone {
+			require.GreaterOrEqual(t, decision.Point.Decree, m.committed)
+		} else {
+			require.Equal(t, readableEnd+1, decision.Loss.First, "the best copy is the longest that can be read")
+			require.GreaterOrEqual(t, decision.Loss.Last, m.committed)
+		}
+	})
 	require.Subset(t, rules, map[Rule]bool{RuleSeal: true, RuleVerifiedTail: true, RuleTwoWitnesses: true, RuleNone: true})
 	require.Subset(t, problems, map[Problem]bool{
 		ProblemNoWitness: true, ProblemLoneWitness: true, ProblemSealNotReached: true, ProblemDamagedEntry: true,
@@ -192,30 +191,28 @@ func TestDecisionLosesNoCommittedDecreeUnreported(t *testing.T) {
 
 func TestSkippedEntriesAreExactlyTheUnreadableOnes(t *testing.T) {
 	skippedCount := 0
-	for range checkRoundCount {
-		rapid.Check(t, func(t *rapid.T) {
-			m := drawModel(t)
-			survivors := m.drawSurvivors(t)
-			decision := decideWithSkipping(m.record, m.saved, survivors...)
-			if decision.Problem == ProblemNone {
-				return
-			}
-			point, loss := decision.Point.Decree, decision.Loss
-			skippedCount += len(loss.Entries)
-			require.Equal(t, testLog{entries: m.history}.getPosition(point), decision.Point)
-			require.GreaterOrEqual(t, max(point, loss.Last), m.committed)
-			for _, entry := range m.history[:point] {
-				isLost := model.ContainsDecree(loss.Entries, entry.Decree)
-				require.Equal(t, !isReadable(survivors, entry), isLost)
-				require.True(t, !isLost || loss.First <= entry.Decree && entry.Decree <= loss.Last)
-			}
-		})
-	}
+	propertytest.CheckMultiple(t, caseCountFactor, func(t *rapid.T) {
+		m := drawModel(t)
+		survivors := m.drawSurvivors(t)
+		decision := decideWithSkipping(m.record, m.saved, survivors...)
+		if decision.Problem == ProblemNone {
+			return
+		}
+		point, loss := decision.Point.Decree, decision.Loss
+		skippedCount += len(loss.Entries)
+		require.Equal(t, testLog{entries: m.history}.getPosition(point), decision.Point)
+		require.GreaterOrEqual(t, max(point, loss.Last), m.committed)
+		for _, entry := range m.history[:point] {
+			isLost := model.ContainsDecree(loss.Entries, entry.Decree)
+			require.Equal(t, !isReadable(survivors, entry), isLost)
+			require.True(t, !isLost || loss.First <= entry.Decree && entry.Decree <= loss.Last)
+		}
+	})
 	require.Positive(t, skippedCount)
 }
 
 func TestTwoIntactMembersAlwaysGiveProof(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		m := drawModel(t)
 		var survivors []testLog
 		for _, log := range m.logs {

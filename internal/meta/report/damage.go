@@ -9,7 +9,7 @@ import (
 )
 
 // AddUnreadableKeys adds to loss, the report of decision or nil, what else its approval may leave unreadable: unverified tables, and
-// the ranges of the missed deletions that have no key set in record. The approval of a contradiction changes no data.
+// the ranges of the missed deletions that no key set in record decides. The approval of a contradiction changes no data.
 func AddUnreadableKeys(loss *api.Loss, record *model.Record, decision *recovery.Decision) {
 	if loss == nil || decision.Loss.IsContradiction() {
 		return
@@ -23,6 +23,12 @@ func AddUnreadableKeys(loss *api.Loss, record *model.Record, decision *recovery.
 	for _, deletion := range record.Deletions {
 		for _, block := range deletion.ListUndescribedBlocks() {
 			loss.KeyRanges = append(loss.KeyRanges, describeBlock(block))
+		}
+		for _, set := range deletion.KeySets {
+			block := deletion.Blocks[0]
+			for _, block.Keys = range model.JoinBlockKeys(deletion.Blocks).Intersect(set.UndecidedRanges) {
+				loss.KeyRanges = append(loss.KeyRanges, describeBlock(block))
+			}
 		}
 	}
 }
@@ -52,5 +58,6 @@ func (r Reporter) AddDamage(state *api.TaskState, survivors []recovery.Survivor)
 }
 
 func describeBlock(block model.LostBlock) api.KeyRange {
-	return api.KeyRange{Start: block.Keys.Start, End: block.Keys.End, File: block.File.FormatName(), Block: block.Block}
+	keys := block.Keys.ToUserKeys()
+	return api.KeyRange{Start: keys.Start, End: keys.End, File: block.File.FormatName(), Block: block.Block}
 }

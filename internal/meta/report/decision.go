@@ -66,7 +66,7 @@ func (r Reporter) ExplainDecision(record *model.Record, decision *recovery.Decis
 		reason = "the record was rebuilt from the replicas, and a copy that may hold later writes is absent or was wiped"
 	case decision.Problem == recovery.ProblemLoneWitness:
 		reason = fmt.Sprintf("%s is the only witness, and it lost power, so its disk may have dropped acknowledged writes; "+
-			"a proof needs a second witness from %s", witnesses[0], join(members))
+			"a proof needs a second witness from %s", witnesses[0], join(slices.DeleteFunc(members, func(name string) bool { return name == witnesses[0] })))
 		reason = strings.Join(append([]string{reason}, others...), "; ")
 	case decision.Problem == recovery.ProblemBelowFloor:
 		reason = fmt.Sprintf("decree %d is known to be committed, but the logs of the witnesses %s end before it",

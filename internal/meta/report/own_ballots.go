@@ -108,7 +108,13 @@ func (r Reporter) addOwnBallots(record *model.Record, loss *api.Loss, approvalBa
 		return loss
 	}
 	summary := r.getBallotSummary()
-	if loss.RebuildBallot = summary.findRebuildBallot(approvalBallot); loss.RebuildBallot == 0 {
+	loss.RebuildBallot = summary.findRebuildBallot(approvalBallot)
+	if len(summary.unrecorded) > 0 && loss.RebuildBallot <= summary.rebuildBallots[0] {
+		// A rebuild before model.LineageVersion has stored no fork, and each branch has issued the same ballots.
+		loss.RebuildBallot, loss.OwnBallots, loss.FromTime = summary.rebuildBallots[0], summary.own.Subtract(summary.unrecorded), ToTime(0)
+		return loss
+	}
+	if loss.RebuildBallot == 0 {
 		return loss
 	}
 	loss.OwnBallots = summary.own

@@ -2,6 +2,7 @@ package report
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,7 +10,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 func newRebuildLoss(bestBallot model.Ballot) *api.Loss {
@@ -66,7 +66,7 @@ func TestReportOfAVersion3RebuildStaysOpenThroughTheUpgrade(t *testing.T) {
 	reporter := NewReporter((*testSource)(state))
 	for range 2 {
 		loss := reporter.AddOwnBallots(&model.Record{}, newRebuildLoss(model.GetLegacyBallotBase(5)))
-		require.False(t, loss.HasReceipt(model.GetLegacyBallotBase(4), 10))
+		require.True(t, loss.HasReceipt(model.GetLegacyBallotBase(4), 10), "the fork may precede this ballot")
 		for term, isCovered := range map[uint64]bool{50: true, 101: false, 500: true} {
 			require.Equal(t, isCovered, loss.HasReceipt(model.GetLegacyBallotBase(term)+1, loss.LastDecree+1), "term %d", term)
 		}
@@ -78,11 +78,20 @@ func TestReportOfAVersion3RebuildStaysOpenThroughTheUpgrade(t *testing.T) {
 func TestReportOfAVersion3RebuildCoversAnUnheardBranch(t *testing.T) {
 	state, ballot := &metastate.State{TermOffset: 100}, model.GetLegacyBallotBase(5)
 	state.Apply(model.Revision{Term: 1, Index: 1}, &metastate.Command{Stamp: 1})
-	startLeadership(state, 1e10, model.LeadershipStart{Kind: model.LeadershipUpgrade, Epoch: model.ServiceEpoch{Number: 1}})
-	loss := NewReporter((*testSource)(state)).AddOwnBallots(&model.Record{}, newRebuildLoss(ballot))
-	require.True(t, loss.HasReceipt(ballot, loss.BestCopy.Decree+1))
-	knownbug.ExpectSymptom(t, 650, !loss.IsForeign(ballot, loss.BestCopy.Decree+1), "a replay may apply a write of the other branch")
-	knownbug.ExpectSymptom(t, 650, !loss.HasReceipt(ballot, loss.BestCopy.Decree), "a receipt of the other branch is called safe")
+	upgraded := startLeadership(state, 1e10, model.LeadershipStart{Kind: model.LeadershipUpgrade, Epoch: model.ServiceEpoch{Number: 1}})
+	for name, approvalTerm := range map[string]uint64{"recorded approval": 101, "approval in an unrecorded leadership": 50} {
+		loss := newRebuildLoss(ballot)
+		loss.FromTime = time.Unix(1e9, 0)
+		NewReporter((*testSource)(state)).addOwnBallots(&model.Record{}, loss, model.GetLegacyBallotBase(approvalTerm))
+		for _, decree := range []model.Decree{1, loss.BestCopy.Decree, loss.BestCopy.Decree + 1} {
+			require.True(t, loss.HasReceipt(ballot, decree), "%s, decree %d", name, decree)
+			require.True(t, loss.IsForeign(ballot, decree), "%s, decree %d", name, decree)
+		}
+		require.Equal(t, ToTime(0), loss.FromTime, name)
+		for _, later := range []model.Ballot{model.GetLegacyBallotBase(101), upgraded} {
+			require.False(t, loss.HasReceipt(later, loss.LastDecree+1), "%s, ballot %d", name, later)
+		}
+	}
 }
 
 func TestVersion3BallotAfterAForkIdentifiesNoBranch(t *testing.T) {

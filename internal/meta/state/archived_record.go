@@ -11,6 +11,7 @@ func NewRestoredRecord(record, archived *model.Record, seal model.Seal) *model.R
 	next, end := NewEpoch(record), seal.Position.Decree
 	RevokeRoles(next)
 	next.Seals, next.Sealed, next.Ballot, next.FailoversSince = AppendSeal(archived, seal), true, seal.Fence, 0
+	next.Rebuilt = false
 	next.DecreeLimit, next.LostThrough, next.AcceptedBlocks = end, 0, listRestoredApprovals(archived, end)
 	next.Contradictions = listRestoredContradictions(archived, end)
 	next.Deletions = slices.DeleteFunc(slices.Clone(archived.Deletions), func(deletion model.Deletion) bool { return deletion.Through > end })

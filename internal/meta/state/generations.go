@@ -12,30 +12,33 @@ import (
 const maxFormerDiskCount = 8
 
 // GetGeneration is the compare-and-swap of I5. It returns the generation of request's disk, and whether request
-// replaces the registered run. A disk whose last run ended a generation continues that generation, unless its log is
-// known to be short.
+// replaces the registered run.
 func (n *NodeRecord) GetGeneration(request *wire.Register) (generation model.Generation, takesEffect bool) {
-	switch {
-	case n.Address.Run == request.Address.Run:
+	if n.Address.Run == request.Address.Run {
 		return n.Generation, false
-	case n.Address.Run != 0 && n.Address.Run == request.LastRun:
-		return n.Generation, true
-	case n.isReadOnlyRunOfUnchangedDisk(request):
-		return n.UnchangedDisk.Generation, true
-	}
-	for _, former := range n.listResumableDisks() {
-		if former.LastRun == request.LastRun && request.LastRunEnd >= former.MinEnd {
-			return former.Generation, true
-		}
+	} else if continued := n.findContinuedDisk(request); continued != nil {
+		return continued.Generation, true
 	}
 	return max(n.Generation, n.HighestGeneration) + 1, !request.Stored && request.Replaces == n.Address.Run
 }
 
-// isReadOnlyRunOfUnchangedDisk reports whether request's disk will accept no log that lacks a record on which UnchangedDisk has acted.
-// A clean stop acts on no record after its marker, although the log has one.
-func (n *NodeRecord) isReadOnlyRunOfUnchangedDisk(request *wire.Register) bool {
-	return request.MinLastRunEnd != 0 && n.HasUnstoredRun() && n.UnchangedDisk.LastRun == request.LastRun &&
-		(request.FollowsStop || request.MinLastRunEnd >= n.UnchangedDisk.MinEnd)
+// findContinuedDisk returns the known disk that request continues, or nil. Its log must not be short. A read-only run cannot show
+// that, and is no witness, so it leaves the check to its successor.
+func (n *NodeRecord) findContinuedDisk(request *wire.Register) *FormerDisk {
+	disks := n.listResumableDisks()
+	if n.Address.Run != 0 {
+		disks = slices.Insert(disks, 0, n.getRegisteredDisk())
+	}
+	for _, disk := range disks {
+		if disk.LastRun == request.LastRun && (request.IsReadOnly || request.LastRunEnd >= disk.MinEnd) {
+			return &disk
+		}
+	}
+	return nil
+}
+
+func (n *NodeRecord) getRegisteredDisk() FormerDisk {
+	return FormerDisk{Generation: n.Generation, LastRun: n.Address.Run, MinEnd: n.MinLogEnd}
 }
 
 // listResumableDisks returns a new slice of the disks, other than that of the registered run, that continue a generation.
@@ -71,9 +74,12 @@ func (s *State) applyRegistration(request *wire.Register) {
 	if !takesEffect {
 		return
 	}
-	unchangedDisk := node.newUnchangedDisk(request, generation)
+	unchangedDisk, minLogEnd := node.newUnchangedDisk(request, generation), uint64(0)
+	if continued := node.findContinuedDisk(request); continued != nil && request.IsReadOnly {
+		minLogEnd = continued.MinEnd
+	}
 	if generation != node.Generation && node.Address.Run != 0 {
-		disks := append(node.listResumableDisks(), FormerDisk{Generation: node.Generation, LastRun: node.Address.Run})
+		disks := append(node.listResumableDisks(), node.getRegisteredDisk())
 		newest := slices.Clone(disks[max(0, len(disks)-maxFormerDiskCount):])
 		node.FormerDisks = slices.DeleteFunc(disks, func(disk FormerDisk) bool {
 			member := model.Member{Node: request.Address.Node, Generation: disk.Generation}
@@ -86,8 +92,11 @@ func (s *State) applyRegistration(request *wire.Register) {
 	node.HighestGeneration = max(node.HighestGeneration, node.Generation, generation)
 	node.Address, node.Generation, node.Software, node.Index = request.Address, generation, request.Software, s.Applied.Index
 	node.UnchangedDisk = unchangedDisk
+	node.MinLogEnd = minLogEnd
 	node.ForeignRevision = cmp.Or(request.ForeignRevision, node.ForeignRevision)
-	node.RecordRunEnd(request)
+	if !request.IsReadOnly {
+		node.RecordRunEnd(request)
+	}
 	node.AddPriorEvidence(request.Newest, RunStart{Run: request.Address.Run, LastRunEnd: request.LastRunEnd})
 	node.recordShortRun(request)
 }

@@ -69,3 +69,13 @@ func (n *NodeRecord) RecordRunEnd(request *wire.Register) {
 		marked.End = request.LastRunEnd
 	}
 }
+
+func (s *State) applyEndedRuns(endedRuns []EndedRun) {
+	for _, ended := range endedRuns {
+		node := s.GetOrCreateNode(ended.Node)
+		node.MarkedRuns = slices.Clone(node.MarkedRuns)
+		if marked := node.FindMarkedRun(ended.Run); marked != nil && ended.Run != node.Address.Run {
+			marked.PeerRuns = ended.PeerRuns
+		}
+	}
+}

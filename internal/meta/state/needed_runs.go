@@ -18,6 +18,9 @@ func (s *State) collectNeededRuns() map[model.RunID]bool {
 			}
 		}
 		for _, proof := range record.DiskProofs {
+			for _, absent := range proof.AbsentMembers {
+				isNeeded[absent.Run] = true
+			}
 			for _, witness := range proof.Witnesses {
 				isNeeded[witness.Run] = true
 			}

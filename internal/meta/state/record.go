@@ -58,3 +58,8 @@ func (e *Event) Complete(record, next *model.Record, wallTime int64) {
 		e.Server = nextServer.Node
 	}
 }
+
+// IsLeaving reports whether holder is to be replaced although it may still work.
+func (s *State) IsLeaving(holder *model.Copy) bool {
+	return holder.Leaving || s.GetNode(holder.Node).Decommissioned
+}

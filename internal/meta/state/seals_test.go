@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
 // copyImage is a copy's log at one time. entries starts with the zero position, so a decree is an index.
@@ -30,7 +31,7 @@ func (c copyImage) getEvidence() model.Evidence {
 
 // Every image stands for a copy that was away ever since, or whose disk was restored to that time.
 func TestIncident58PruningNeitherRevivesVoidEntriesNorCutsCurrentCopies(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		drawDecree := func(low, high model.Decree) model.Decree {
 			return model.Decree(rapid.Uint64Range(uint64(low), uint64(high)).Draw(t, "decree"))
 		}

@@ -105,6 +105,7 @@ func (s *State) applyCommand(revision model.Revision, command *Command, applyCha
 	for index := range command.Registrations {
 		s.applyRegistration(&command.Registrations[index])
 	}
+	s.applyEndedRuns(command.EndedRuns)
 	for _, node := range command.Decommissions {
 		s.GetOrCreateNode(node).Decommissioned = true
 	}
@@ -112,7 +113,8 @@ func (s *State) applyCommand(revision model.Revision, command *Command, applyCha
 		s.GetOrCreateNode(node).Decommissioned = false
 	}
 	for _, change := range command.Zones {
-		s.GetOrCreateNode(change.Node).Zone = change.Zone
+		node := s.GetOrCreateNode(change.Node)
+		node.Zone, node.Host = change.Zone, change.Host
 	}
 	if command.Policy != nil {
 		s.Policy = *command.Policy

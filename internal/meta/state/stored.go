@@ -10,7 +10,7 @@ import (
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false
 
 //msgp:vartuple ReturnedDisk PriorEvidence RunStart
-//msgp:vartuple FormerDisk NodeRecord State Change LimitChange HolderChange Command RebuildPolicy NodeZone
+//msgp:vartuple FormerDisk NodeRecord State Change LimitChange HolderChange EndedRun Command RebuildPolicy NodeZone
 //msgp:replace model.NodeID with:uint32
 //msgp:replace model.PartitionID with:uint32
 //msgp:replace model.Generation with:uint32
@@ -54,6 +54,10 @@ type NodeRecord struct {
 	ForeignRevision *model.Revision
 	// Prior is nil until a forced rebuild.
 	Prior *PriorEvidence
+	// Host is the node's machine, or empty. It needs model.HostVersion.
+	Host string
+	// MinLogEnd is an LSN that the log must reach for Generation to continue. It is 0 unless Address.Run is read-only, and so could not show that.
+	MinLogEnd uint64
 }
 
 // PriorEvidence is what a node's disk could tell about the log before the last forced rebuild, and forgets once it registers.
@@ -63,6 +67,8 @@ type PriorEvidence struct {
 	Newest model.Revision
 	// Starts lists the first runs that the rebuilt service has learned of.
 	Starts []RunStart
+	// Generation is that of the disk that the rebuild has heard, or 0.
+	Generation model.Generation
 }
 
 // RunStart has the wire.Register.LastRunEnd of Run.
@@ -71,10 +77,11 @@ type RunStart struct {
 	LastRunEnd uint64
 }
 
-// NodeZone sets NodeRecord.Zone.
+// NodeZone sets NodeRecord.Zone and NodeRecord.Host.
 type NodeZone struct {
 	Node model.NodeID
 	Zone string
+	Host string
 }
 
 // FormerDisk is a generation that another disk ended.
@@ -158,6 +165,13 @@ type HolderChange struct {
 	Holders []model.MarkHolder
 }
 
+// EndedRun sets the model.MarkedRun.PeerRuns of Run.
+type EndedRun struct {
+	Node     model.NodeID
+	Run      model.RunID
+	PeerRuns []model.RunID
+}
+
 // Command is one Raft entry.
 type Command struct {
 	Stamp         uint64
@@ -194,4 +208,6 @@ type Command struct {
 	Confirmed model.Revision
 	// Lineage replaces State.Lineage before Start applies. A repeated rebuild inserts the leaderships that a forced one has missed.
 	Lineage *model.Lineage
+	// EndedRuns accompanies Registrations. It needs model.MarkContentVersion.
+	EndedRuns []EndedRun
 }

@@ -178,8 +178,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 26
-	o = append(o, 0xdc, 0x0, 0x1a)
+	// array header, size 27
+	o = append(o, 0xdc, 0x0, 0x1b)
 	o = msgp.AppendUint64(o, z.Stamp)
 	o = msgp.AppendString(o, z.Rollback)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Registrations)))
@@ -267,10 +267,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Zones)))
 	for za0009 := range z.Zones {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendUint32(o, uint32(z.Zones[za0009].Node))
 		o = msgp.AppendString(o, z.Zones[za0009].Zone)
+		o = msgp.AppendString(o, z.Zones[za0009].Host)
 	}
 	if z.ReturnedDisk == nil {
 		o = msgp.AppendNil(o)
@@ -346,6 +347,14 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Lineage.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Lineage")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EndedRuns)))
+	for za0013 := range z.EndedRuns {
+		o, err = z.EndedRuns[za0013].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "EndedRuns", za0013)
 			return
 		}
 	}
@@ -649,6 +658,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0013--; zb0013 == 0 {
 					break
 				}
+				z.Zones[za0009].Host, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Zones", za0009, "Host")
+					return
+				}
+				if zb0013--; zb0013 == 0 {
+					break
+				}
 				for ; zb0013 > 0; zb0013-- {
 					bts, err = model.SkipZeroField(bts)
 					if err != nil {
@@ -844,6 +861,27 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0019 uint32
+		zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EndedRuns")
+			return
+		}
+		if cap(z.EndedRuns) >= int(zb0019) {
+			z.EndedRuns = (z.EndedRuns)[:zb0019]
+		} else {
+			z.EndedRuns = make([]EndedRun, zb0019)
+		}
+		for za0013 := range z.EndedRuns {
+			bts, err = z.EndedRuns[za0013].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EndedRuns", za0013)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -899,7 +937,7 @@ func (z *Command) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize + (len(z.Recommissions) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize
 	for za0009 := range z.Zones {
-		s += 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Zones[za0009].Zone)
+		s += 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Zones[za0009].Zone) + msgp.StringPrefixSize + len(z.Zones[za0009].Host)
 	}
 	if z.ReturnedDisk == nil {
 		s += msgp.NilSize
@@ -935,6 +973,100 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Lineage.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0013 := range z.EndedRuns {
+		s += z.EndedRuns[za0013].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *EndedRun) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Node))
+	o = msgp.AppendUint64(o, uint64(z.Run))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PeerRuns)))
+	for za0001 := range z.PeerRuns {
+		o = msgp.AppendUint64(o, uint64(z.PeerRuns[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EndedRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+			z.Node = model.NodeID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Run")
+				return
+			}
+			z.Run = model.RunID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PeerRuns")
+			return
+		}
+		if cap(z.PeerRuns) >= int(zb0004) {
+			z.PeerRuns = (z.PeerRuns)[:zb0004]
+		} else {
+			z.PeerRuns = make([]model.RunID, zb0004)
+		}
+		for za0001 := range z.PeerRuns {
+			{
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PeerRuns", za0001)
+					return
+				}
+				z.PeerRuns[za0001] = model.RunID(zb0005)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = model.SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *EndedRun) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PeerRuns) * (msgp.Uint64Size))
 	return
 }
 
@@ -1187,8 +1319,8 @@ func (z *LimitChange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -1247,21 +1379,14 @@ func (z *NodeRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Prior == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Prior.Newest.MarshalMsg(o)
+		o, err = z.Prior.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Prior", "Newest")
+			err = msgp.WrapError(err, "Prior")
 			return
 		}
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Prior.Starts)))
-		for za0004 := range z.Prior.Starts {
-			// array header, size 2
-			o = append(o, 0x92)
-			o = msgp.AppendUint64(o, uint64(z.Prior.Starts[za0004].Run))
-			o = msgp.AppendUint64(o, z.Prior.Starts[za0004].LastRunEnd)
-		}
 	}
+	o = msgp.AppendString(o, z.Host)
+	o = msgp.AppendUint64(o, z.MinLogEnd)
 	return
 }
 
@@ -1546,80 +1671,27 @@ func (z *NodeRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Prior == nil {
 				z.Prior = new(PriorEvidence)
 			}
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Prior.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Prior")
 				return
 			}
-			for zb0015 > 0 {
-				bts, err = z.Prior.Newest.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Prior", "Newest")
-					return
-				}
-				if zb0015--; zb0015 == 0 {
-					break
-				}
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Prior", "Starts")
-					return
-				}
-				if cap(z.Prior.Starts) >= int(zb0016) {
-					z.Prior.Starts = (z.Prior.Starts)[:zb0016]
-				} else {
-					z.Prior.Starts = make([]RunStart, zb0016)
-				}
-				for za0004 := range z.Prior.Starts {
-					var zb0017 uint32
-					zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Prior", "Starts", za0004)
-						return
-					}
-					for zb0017 > 0 {
-						{
-							var zb0018 uint64
-							zb0018, bts, err = msgp.ReadUint64Bytes(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Prior", "Starts", za0004, "Run")
-								return
-							}
-							z.Prior.Starts[za0004].Run = model.RunID(zb0018)
-						}
-						if zb0017--; zb0017 == 0 {
-							break
-						}
-						z.Prior.Starts[za0004].LastRunEnd, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Prior", "Starts", za0004, "LastRunEnd")
-							return
-						}
-						if zb0017--; zb0017 == 0 {
-							break
-						}
-						for ; zb0017 > 0; zb0017-- {
-							bts, err = model.SkipZeroField(bts)
-							if err != nil {
-								err = msgp.WrapError(err)
-								return
-							}
-						}
-					}
-				}
-				if zb0015--; zb0015 == 0 {
-					break
-				}
-				for ; zb0015 > 0; zb0015-- {
-					bts, err = model.SkipZeroField(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Host, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Host")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MinLogEnd, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinLogEnd")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1638,7 +1710,7 @@ func (z *NodeRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeRecord) Msgsize() (s int) {
-	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.FormerDisks) * (27 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + z.Software.Msgsize() + msgp.StringPrefixSize + len(z.Zone) + msgp.ArrayHeaderSize
+	s = 3 + z.Address.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.FormerDisks) * (27 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + z.Software.Msgsize() + msgp.StringPrefixSize + len(z.Zone) + msgp.ArrayHeaderSize
 	for za0002 := range z.MarkedRuns {
 		s += z.MarkedRuns[za0002].Msgsize()
 	}
@@ -1655,18 +1727,20 @@ func (z *NodeRecord) Msgsize() (s int) {
 	if z.Prior == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Prior.Newest.Msgsize() + msgp.ArrayHeaderSize + (len(z.Prior.Starts) * (16 + msgp.Uint64Size + msgp.Uint64Size))
+		s += z.Prior.Msgsize()
 	}
+	s += msgp.StringPrefixSize + len(z.Host) + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z NodeZone) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Node))
 	o = msgp.AppendString(o, z.Zone)
+	o = msgp.AppendString(o, z.Host)
 	return
 }
 
@@ -1699,6 +1773,14 @@ func (z *NodeZone) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Host, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Host")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1713,15 +1795,15 @@ func (z *NodeZone) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z NodeZone) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Zone)
+	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Zone) + msgp.StringPrefixSize + len(z.Host)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *PriorEvidence) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Newest.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Newest")
@@ -1734,6 +1816,7 @@ func (z *PriorEvidence) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.Starts[za0001].Run))
 		o = msgp.AppendUint64(o, z.Starts[za0001].LastRunEnd)
 	}
+	o = msgp.AppendUint32(o, uint32(z.Generation))
 	return
 }
 
@@ -1805,6 +1888,18 @@ func (z *PriorEvidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+			z.Generation = model.Generation(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1819,7 +1914,7 @@ func (z *PriorEvidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PriorEvidence) Msgsize() (s int) {
-	s = 1 + z.Newest.Msgsize() + msgp.ArrayHeaderSize + (len(z.Starts) * (16 + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + z.Newest.Msgsize() + msgp.ArrayHeaderSize + (len(z.Starts) * (16 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint32Size
 	return
 }
 

@@ -15,13 +15,21 @@ func (s *State) HasSuspendedPartition() bool {
 	return slices.ContainsFunc(s.Partitions, func(partition Partition) bool { return partition.Record.IsSuspended() })
 }
 
+// HasEveryOriginalDisk reports whether the cluster's only forced rebuild has heard the first disk of each node, and each still has it.
+// No acknowledged write can then be missing from the copies that a suspended record names, unless its report starts earlier.
+func (s *State) HasEveryOriginalDisk() bool {
+	return len(s.Lineage.ListForcedRebuilds()) == 1 && !slices.ContainsFunc(s.Nodes, func(node NodeRecord) bool {
+		return node.Prior != nil && (node.Prior.Generation != 1 || node.Generation != 1)
+	})
+}
+
 // maxPriorStartCount bounds PriorEvidence.Starts.
 const maxPriorStartCount = 4
 
 // AddPriorEvidence notes start, on a disk whose newest revision is newest, if a forced rebuild has preceded it.
 func (n *NodeRecord) AddPriorEvidence(newest model.Revision, start RunStart) {
 	if n.Prior != nil && newest != (model.Revision{}) && len(n.Prior.Starts) < maxPriorStartCount {
-		n.Prior = &PriorEvidence{Newest: cmp.Or(n.Prior.Newest, newest), Starts: append(slices.Clip(n.Prior.Starts), start)}
+		n.Prior = &PriorEvidence{Newest: cmp.Or(n.Prior.Newest, newest), Starts: append(slices.Clip(n.Prior.Starts), start), Generation: n.Prior.Generation}
 	}
 }
 

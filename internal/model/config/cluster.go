@@ -29,7 +29,9 @@ type Cluster struct {
 	// ID is random. Processes refuse peers and data directories with another ID.
 	ID         string `yaml:"id"`
 	Partitions int    `yaml:"partitions"`
-	Recovery   string `yaml:"recovery"`
+	// KeyHash is what a bootstrap stores. Earlier releases can read a file with model.KeyHashCRC32, since that is omitted.
+	KeyHash  model.KeyHash `yaml:"key_hash,omitempty" json:",omitempty"`
+	Recovery string        `yaml:"recovery"`
 	// Credentials is the credentials directory, relative to the cluster file. Without it, processes use neither
 	// TLS nor authentication, and bind only loopback.
 	Credentials string   `yaml:"credentials,omitempty"`
@@ -63,9 +65,15 @@ func NewCluster(partitionCount int) *Cluster {
 		Version:    FormatVersion,
 		ID:         hex.EncodeToString(id[:]),
 		Partitions: partitionCount,
+		KeyHash:    model.KeyHashSlot,
 		Recovery:   RecoveryAuto,
 		Settings:   DefaultSettings(),
 	}
+}
+
+// GetKeyMap returns the mapping of the cluster that this file bootstraps. A restore can give that cluster another.
+func (c *Cluster) GetKeyMap() model.KeyMap {
+	return model.KeyMap{Hash: c.KeyHash, PartitionCount: c.Partitions}
 }
 
 // FindNode returns the index in Nodes of the storage node with the given name. That is its ID only in the
@@ -98,24 +106,14 @@ func GetSharedMemoryDirectory(clusterID string) string {
 	return filepath.Join("/dev/shm", "salvor-"+clusterID)
 }
 
-// Meta is a member of the metadata service.
-type Meta struct {
-	Name string `yaml:"name"`
-	// Zone is the member's power domain and Rack its rack. Either may be empty.
-	Zone string `yaml:"zone,omitempty"`
-	Rack string `yaml:"rack,omitempty"`
-	// Address serves nodes, routing requests and Raft.
-	Address string `yaml:"address"`
-	// AdminAddress serves operator commands over HTTP.
-	AdminAddress string `yaml:"admin_address"`
-}
-
 // Node is a storage node.
 type Node struct {
 	Name string `yaml:"name"`
 	Rack string `yaml:"rack"`
 	// Zone is the power domain of Rack. It is empty for all nodes or for none.
 	Zone string `yaml:"zone,omitempty"`
+	// Host names the machine, whose memory and link its nodes share. It may be empty for a machine's only node.
+	Host string `yaml:"host,omitempty"`
 	// Address serves other nodes and the Go client.
 	Address string `yaml:"address"`
 	// ClientAddress serves RESP.
@@ -131,6 +129,8 @@ func (n Node) GetAddress(id model.NodeID) wire.NodeAddress {
 type (
 	// ByteSize is a number of bytes with a unit.
 	ByteSize = model.ByteSize
+	// Meta is a member of the metadata service.
+	Meta = model.MetaMember
 	// Settings are the tunable values of a cluster.
 	Settings = model.Settings
 )
@@ -143,12 +143,24 @@ func DefaultSettings() Settings {
 		ProgressInterval: 5 * time.Second,
 		ReplaceLoneAfter: 5 * time.Second,
 		ReplaceAfter:     10 * time.Minute,
-		SyncRate:         1000,
+		SyncRate:         100_000,
 		LogSize:          256 << 20,
 		MemoryTableSize:  96 << 20,
-		CacheSize:        64 << 20,
+		MarkHolders:      model.DefaultHolderCount,
 	}
 }
 
-// GetQuorumSize returns the number of metadata members that form a majority.
-func (c *Cluster) GetQuorumSize() int { return len(c.Metas)/2 + 1 }
+// GetQuorumSize returns the number of metadata members that form a majority of the voters.
+func (c *Cluster) GetQuorumSize() int { return len(c.ListVoters())/2 + 1 }
+
+// ListVoters returns the metadata members that are not standbys.
+func (c *Cluster) ListVoters() []Meta {
+	return slices.DeleteFunc(slices.Clone(c.Metas), func(member Meta) bool { return member.Standby })
+}
+
+// WithMetas returns a copy of c that has the given members.
+func (c *Cluster) WithMetas(members []Meta) *Cluster {
+	changed := *c
+	changed.Metas = members
+	return &changed
+}

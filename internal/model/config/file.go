@@ -11,7 +11,7 @@ import (
 )
 
 const fileHeader = "# Salvor cluster file. It tells processes and operator commands how to reach the cluster.\n" +
-	"# `salvor bootstrap` stores recovery and settings once; after that, change them with `salvor settings set`.\n"
+	"# `salvor bootstrap` stores key_hash, recovery and settings once; change the last two with `salvor settings set`.\n"
 
 // Load reads and validates a cluster file. Omitted settings have their defaults.
 func Load(path string) (*Cluster, error) {

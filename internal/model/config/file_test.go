@@ -10,6 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
 const sampleFile = `version: 1
@@ -93,7 +96,7 @@ func TestErrorsNameFileLineAndField(t *testing.T) {
 		{"db0.internal:6379", "0.0.0.0:6379", "c.yaml:13: nodes[0].client_address: expected an address that peers can dial"},
 		{"10.0.0.3:6379", "10.0.0.1:7401", `c.yaml:15: nodes[2].client_address: "10.0.0.1:7401" is already an address of m0`},
 		{"  - {name: n2", "#", "c.yaml:10: nodes: expected 3 to 4096 nodes, found 2"},
-		{"nodes:", "  - {name: m1}\nnodes:", "c.yaml:8: metas: expected 1, 3 or 5 metadata members, found 2"},
+		{"nodes:", strings.Repeat("  - {name: m1}\n", 9) + "nodes:", "c.yaml:8: metas: expected 1 to 9 metadata members with at least one voter, found 10"},
 		{"metas:", "---\nmetas:", "c.yaml:7: expected one YAML document"},
 		{"  lease", "\tlease", "c.yaml: invalid syntax: yaml: line 5: found character that cannot start any token; replace tabs"},
 		{sampleFile, "# Empty\n", "c.yaml: the file holds no YAML document"},
@@ -113,15 +116,16 @@ func TestLoadRefusesOversizedFile(t *testing.T) {
 
 func TestSaveThenLoadIsIdentity(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "cluster.yaml")
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		cluster := newLoopbackCluster(rapid.IntRange(3, 20).Draw(t, "nodeCount"))
 		names := rapid.OneOf(rapid.StringMatching(`[A-Za-z0-9][A-Za-z0-9._-]{0,8}`),
 			rapid.SampledFrom([]string{"null", "no", "1e3", "010"}))
 		cluster.ID, cluster.Nodes[0].Rack = names.Draw(t, "id"), names.Draw(t, "rack")
 		cluster.Settings = cluster.Settings.ApplyOverrides(Settings{
 			ReplaceAfter: time.Duration(rapid.Int64Min(0).Draw(t, "replaceAfter")),
-			LogSize:      ByteSize(rapid.Int64Range(int64(minSettingSize), 1<<50).Draw(t, "logSize")),
+			LogSize:      ByteSize(rapid.Int64Range(int64(model.MinSettingSize), 1<<50).Draw(t, "logSize")),
 		})
+		cluster.Settings.MarkHolders = model.HolderCount(rapid.IntRange(0, model.MaxHolderCount).Draw(t, "markHolders"))
 		require.NoError(t, cluster.Save(path))
 		loaded, err := Load(path)
 		require.NoError(t, err)
@@ -131,7 +135,7 @@ func TestSaveThenLoadIsIdentity(t *testing.T) {
 
 func TestSaveRefusesInvalidCluster(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "cluster.yaml")
-	require.ErrorContains(t, NewCluster(8).Save(path), "metas: expected 1, 3 or 5")
+	require.ErrorContains(t, NewCluster(8).Save(path), "metas: expected 1 to 9")
 	require.NoFileExists(t, path)
 }
 

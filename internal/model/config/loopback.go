@@ -13,7 +13,9 @@ const PortsPerProcess = 2
 
 // CheckCounts returns an error if the counts are outside the limits of a cluster.
 func CheckCounts(metaCount, nodeCount, rackCount int) error {
-	if err := checkProcessCounts(metaCount, nodeCount); err != nil {
+	if err := CheckFounderCount(metaCount); err != nil {
+		return err
+	} else if err := checkNodeCount(nodeCount); err != nil {
 		return err
 	}
 	if rackCount < 1 || rackCount > nodeCount {

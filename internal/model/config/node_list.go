@@ -34,6 +34,8 @@ func parseNodeLine(line string) (node Node, ok bool) {
 			target = &node.Name
 		case "zone":
 			target = &node.Zone
+		case "host":
+			target = &node.Host
 		case "rack":
 			target = &node.Rack
 		case "address":

@@ -17,8 +17,6 @@ const (
 	MaxNodeCount      = 4096
 	MaxPartitionCount = 1 << 20
 	maxNameLength     = 63
-	// minSettingSize refuses a size that lacks its unit, such as 96 for 96MiB.
-	minSettingSize ByteSize = 16 << 10
 )
 
 // Validate returns an error that names the first invalid field.
@@ -46,7 +44,7 @@ func (c *Cluster) findInvalidField() *fieldError {
 	if err := findInvalidSetting(c.Settings, DefaultSettings()); err != nil {
 		return err.addPrefix("settings")
 	}
-	return cmp.Or(checkName("id", c.ID), checkProcessCounts(len(c.Metas), len(c.Nodes)), c.findInvalidProcess(), c.findInvalidZone())
+	return cmp.Or(checkName("id", c.ID), c.checkMetaCount(), checkNodeCount(len(c.Nodes)), c.findInvalidProcess(), c.findInvalidZone(), c.findInvalidHost())
 }
 
 func checkRecovery(mode string) *fieldError {
@@ -56,10 +54,32 @@ func checkRecovery(mode string) *fieldError {
 	return nil
 }
 
-func checkProcessCounts(metaCount, nodeCount int) *fieldError {
-	if metaCount != 1 && metaCount != 3 && metaCount != 5 {
-		return newFieldError("metas", "expected 1, 3 or 5 metadata members, found %d", metaCount)
+// checkMetaCount accepts an even number of voters, since they change one at a time.
+func (c *Cluster) checkMetaCount() *fieldError {
+	if voterCount := len(c.ListVoters()); voterCount == 0 || len(c.Metas) > model.MaxMetaCount {
+		return newFieldError("metas", "expected 1 to %d metadata members with at least one voter, found %d with %d voters",
+			model.MaxMetaCount, len(c.Metas), voterCount)
 	}
+	return nil
+}
+
+// CheckFounderCount returns an error unless a new cluster should have voterCount voters.
+func CheckFounderCount(voterCount int) error {
+	if voterCount != 1 && voterCount != 3 && voterCount != 5 {
+		return newFieldError("metas", "expected 1, 3 or 5 metadata members, found %d", voterCount)
+	}
+	return nil
+}
+
+// ValidateMeta returns an error unless member has a valid name and addresses.
+func ValidateMeta(member Meta) error {
+	if err := cmp.Or(checkName("name", member.Name), checkAddress("address", member.Address), checkAddress("admin_address", member.AdminAddress)); err != nil {
+		return err
+	}
+	return nil
+}
+
+func checkNodeCount(nodeCount int) *fieldError {
 	if nodeCount < MinNodeCount || nodeCount > MaxNodeCount {
 		return newFieldError("nodes", "expected %d to %d nodes, found %d", MinNodeCount, MaxNodeCount, nodeCount)
 	}
@@ -72,11 +92,11 @@ func findInvalidSetting(s, valid Settings) *fieldError {
 		if value.Equal(reflect.ValueOf(valid).FieldByIndex(field.Index)) {
 			continue
 		}
-		if value.CanInt() && value.Int() <= 0 {
+		if value.CanInt() && value.Int() <= 0 && value.Interface() != model.CacheSize(0) && value.Interface() != model.SlowThreshold(0) {
 			return newFieldError(field.Tag.Get("yaml"), "expected a positive value, found %v", value)
 		}
-		if size, isSize := value.Interface().(ByteSize); isSize && size < minSettingSize {
-			return newFieldError(field.Tag.Get("yaml"), "expected at least %s, found %s", minSettingSize, size)
+		if size, isSize := value.Interface().(ByteSize); isSize && size < model.MinSettingSize {
+			return newFieldError(field.Tag.Get("yaml"), "expected at least %s, found %s", model.MinSettingSize, size)
 		}
 	}
 	if s.IsolationTimeout < s.Lease {

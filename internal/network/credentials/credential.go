@@ -4,14 +4,14 @@
 // A credentials directory holds:
 //
 //	ca.crt            the certificate of the cluster's authority, or two during a rotation (public)
-//	passwords.sha256  the SHA-256 of each accepted RESP password, in hexadecimal, one on each line (public)
+//	passwords.sha256  the digest of each accepted RESP password, in hexadecimal, one on each line (public)
 //	ca.key            the authority's key and cross-certificate, which no server reads
 //	ca.next.key       the same of an added authority, until it signs
 //	issued.log        the name and issue time of each certificate
 //	NAME.pem          the certificate and key of one process, operator, reader or client
 //	NAME.password     a RESP password
 //
-// A certificate's subject is its identity: O is the cluster ID, OU the role and CN the name. Its serial number
+// A certificate's subject is its identity: O is the cluster ID, OU the role with any Limits, and CN the name. Its serial number
 // is the issue time.
 package credentials
 
@@ -19,6 +19,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,14 +62,25 @@ const (
 type Identity struct {
 	Role Role
 	Name string
+	// Limits is the result of EncodeLimits.
+	Limits string
 }
 
-func (i Identity) String() string { return fmt.Sprintf("%s %q", i.Role, i.Name) }
+func (i Identity) String() string {
+	if i.Limits != "" {
+		return fmt.Sprintf("%s %q (%s)", i.Role, i.Name, DecodeLimits(i.Limits))
+	}
+	return fmt.Sprintf("%s %q", i.Role, i.Name)
+}
+
+// getUnit returns the OU of the certificate. With limits, it is no role to a program that could not enforce them.
+func (i Identity) getUnit() string { return strings.TrimSuffix(string(i.Role)+":"+i.Limits, ":") }
 
 func getIdentity(certificate *x509.Certificate) Identity {
 	identity := Identity{Name: certificate.Subject.CommonName}
 	if units := certificate.Subject.OrganizationalUnit; len(units) == 1 {
-		identity.Role = Role(units[0])
+		role, limits, _ := strings.Cut(units[0], ":")
+		identity.Role, identity.Limits = Role(role), limits
 	}
 	return identity
 }
@@ -108,7 +120,7 @@ func LoadProcess(cluster *config.Cluster, name string, role Role) (*Credential, 
 	if credential == nil {
 		return nil, err
 	}
-	if expected := (Identity{role, name}); credential.Identity != expected {
+	if expected := (Identity{Role: role, Name: name}); credential.Identity != expected {
 		return nil, fmt.Errorf("%s identifies %s, expected %s", GetFile(cluster, name), credential.Identity, expected)
 	}
 	return credential, nil

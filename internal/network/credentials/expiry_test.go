@@ -26,7 +26,7 @@ func TestNoCertificateOutlivesItsAuthority(t *testing.T) {
 		return template.NotAfter.Truncate(time.Second)
 	}
 	issueOperator := func(name string, validity time.Duration) time.Time {
-		require.NoError(t, Issue(cluster, validity, Identity{RoleOperator, name}))
+		require.NoError(t, Issue(cluster, validity, Identity{Role: RoleOperator, Name: name}))
 		credential, err := Load(cluster, GetFile(cluster, name), RoleOperator)
 		require.NoError(t, err)
 		require.Equal(t, credential.GetPolicy().certificate.Leaf.NotAfter, credential.GetExpiryTime())
@@ -37,6 +37,6 @@ func TestNoCertificateOutlivesItsAuthority(t *testing.T) {
 	require.True(t, issueOperator("short", time.Hour).Before(authorityExpiry))
 
 	replaceAuthority(-time.Hour)
-	require.ErrorContains(t, Issue(cluster, time.Hour, Identity{RoleOperator, "late"}), "the certificate authority expired")
+	require.ErrorContains(t, Issue(cluster, time.Hour, Identity{Role: RoleOperator, Name: "late"}), "the certificate authority expired")
 	require.NoFileExists(t, GetFile(cluster, "late"))
 }

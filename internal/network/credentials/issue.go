@@ -43,20 +43,20 @@ func createFiles(cluster *config.Cluster) error {
 	if err != nil {
 		return err
 	}
-	_, err = IssuePassword(cluster, string(RoleClient))
+	_, err = IssuePassword(cluster, string(RoleClient), "")
 	if err := errors.Join(err, writeNewFile(getPath(cluster, AuthorityFile), certificate, 0o644),
 		writeNewFile(getPath(cluster, authorityKeyFile), key, 0o600)); err != nil {
 		return err
 	}
 	var identities []Identity
 	for _, role := range []Role{RoleClient, RoleReader, RoleOperator} {
-		identities = append(identities, Identity{role, string(role)})
+		identities = append(identities, Identity{Role: role, Name: string(role)})
 	}
 	for _, meta := range cluster.Metas {
-		identities = append(identities, Identity{RoleMeta, meta.Name})
+		identities = append(identities, Identity{Role: RoleMeta, Name: meta.Name})
 	}
 	for _, node := range cluster.Nodes {
-		identities = append(identities, Identity{RoleNode, node.Name})
+		identities = append(identities, Identity{Role: RoleNode, Name: node.Name})
 	}
 	return Issue(cluster, DefaultValidity, identities...)
 }
@@ -67,7 +67,7 @@ func Issue(cluster *config.Cluster, validity time.Duration, identities ...Identi
 	return issueCredentials(cluster, validity, identities, writeNewFile)
 }
 
-// Renew is Issue that replaces existing files, unless they have another role.
+// Renew is Issue that replaces existing files, unless they have another role or other limits.
 func Renew(cluster *config.Cluster, validity time.Duration, identities ...Identity) error {
 	for _, identity := range identities {
 		if leaf, err := readLeaf(GetFile(cluster, identity.Name)); err == nil && getIdentity(leaf) != identity {
@@ -136,7 +136,7 @@ func newLeafTemplate(cluster *config.Cluster, identity Identity, validity time.D
 	if err := config.ValidateName(identity.Name); err != nil {
 		return nil, err
 	}
-	template := newTemplate(cluster, pkix.Name{CommonName: identity.Name, OrganizationalUnit: []string{string(identity.Role)}}, validity)
+	template := newTemplate(cluster, pkix.Name{CommonName: identity.Name, OrganizationalUnit: []string{identity.getUnit()}}, validity)
 	template.KeyUsage, template.ExtKeyUsage = x509.KeyUsageDigitalSignature, []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	if !identity.Role.isProcess() {
 		return template, nil

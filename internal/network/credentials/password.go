@@ -1,8 +1,10 @@
 package credentials
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/sha512"
 	"crypto/subtle"
 	"encoding/hex"
 	"fmt"
@@ -12,23 +14,45 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// PasswordDigest is the SHA-256 of a RESP password. No slow hash is needed, because a password has 130 random bits.
+// A password with limits is limitedPasswordPrefix, the random text, a period and the result of EncodeLimits.
+const limitedPasswordPrefix = "salvor-limited-"
+
+// PasswordDigest is the digest of a RESP password. No slow hash is needed, because a password has 130 random bits.
 type PasswordDigest [sha256.Size]byte
 
-// HashPassword returns the digest of password.
-func HashPassword(password []byte) PasswordDigest { return sha256.Sum256(password) }
+// HashPassword returns the SHA-256 of password or, if that has limits, its SHA-512/256. A node that could not enforce
+// the limits computes only the former, and so refuses the password.
+func HashPassword(password []byte) PasswordDigest {
+	if bytes.HasPrefix(password, []byte(limitedPasswordPrefix)) {
+		return sha512.Sum512_256(password)
+	}
+	return sha256.Sum256(password)
+}
+
+// GetPasswordLimits returns the limits of an accepted password, which its digest covers.
+func GetPasswordLimits(password []byte) *Limits {
+	rest, isLimited := strings.CutPrefix(string(password), limitedPasswordPrefix)
+	if !isLimited {
+		return nil
+	}
+	_, encoded, _ := strings.Cut(rest, ".")
+	return DecodeLimits(encoded)
+}
 
 func (d PasswordDigest) newRevocation() wire.Revocation {
 	return wire.Revocation{Subject: passwordSubjectPrefix + hex.EncodeToString(d[:])}
 }
 
 // IssuePassword writes a new RESP password to NAME.password, whose path it returns, and appends its digest to
-// PasswordDigestsFile.
-func IssuePassword(cluster *config.Cluster, name string) (path string, err error) {
+// PasswordDigestsFile. limits is the result of EncodeLimits.
+func IssuePassword(cluster *config.Cluster, name, limits string) (path string, err error) {
 	if err := config.ValidateName(name); err != nil {
 		return "", err
 	}
 	path, password := getPath(cluster, name+passwordSuffix), rand.Text()
+	if limits != "" {
+		password = limitedPasswordPrefix + password + "." + limits
+	}
 	if err := writeNewFile(path, []byte(password+"\n"), 0o600); err != nil {
 		return "", err
 	}

@@ -50,7 +50,7 @@ func TestRevocationCoversEarlierCertificatesOnly(t *testing.T) {
 
 func TestRevocationNamesResolve(t *testing.T) {
 	cluster := credentialstest.NewCluster(t)
-	_, err := credentials.IssuePassword(cluster, "scanners")
+	_, err := credentials.IssuePassword(cluster, "scanners", "")
 	require.NoError(t, err)
 	for name, expected := range map[string]string{
 		"client": "^client$", "unlisted.pem": "^unlisted$", "client.password": "^sha256:", "scanners": "^sha256:",

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model/config"
@@ -87,6 +88,15 @@ func (c Conn) Close() error {
 		c.stopWatching()
 	}
 	return c.NetConn().Close()
+}
+
+// GetPeerLimits returns the limits in the certificate of the peer of conn, which is a Conn if the cluster has credentials.
+func GetPeerLimits(conn net.Conn) *Limits {
+	secured, isSecured := conn.(Conn)
+	if !isSecured {
+		return nil
+	}
+	return DecodeLimits(GetPeerIdentity(new(secured.ConnectionState())).Limits)
 }
 
 // GetPeerExpiryTime returns when the verified certificate of the peer, or that of its authority, expires.

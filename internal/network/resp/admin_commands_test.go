@@ -1,20 +1,43 @@
 package resp
 
 import (
-	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
+	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestCommandsOfRedisCLIAdminModesExist(t *testing.T) {
-	client := startFixture(t).dialWithKeys("redis-py", listOwnedKeys())
-	for _, command := range []string{"DBSIZE", "TYPE key", "STRLEN key"} {
-		client.sendInput("%s\n", command)
-		reply, err := client.reader.ReadString('\n')
-		require.NoError(t, err)
-		knownbug.ExpectSymptom(t, 615, strings.HasPrefix(reply, "-ERR unknown command"), command+" is refused")
+	f := startFixture(t)
+	client := f.dialServer()
+	client.sendInput("SET %s abc\nSET %s x\nSET %s x\nDBSIZE\n", f.cluster.FindKey(0), f.cluster.FindKey(1), f.cluster.FindKey(3))
+	client.requireLines(`\+OK`, `\+OK`, `\+OK`, ":2")
+	client.sendInput("TYPE %s\nSTRLEN %[1]s\nTYPE missing\nSTRLEN missing\n", f.cluster.FindKey(0))
+	client.requireLines(`\+string`, ":3", `\+none`, ":0")
+}
+
+// Clients add up the counts of all nodes, and none of those would include the partition.
+func TestKeyCountFailsWhileAPartitionHasNoServer(t *testing.T) {
+	for prefix, state := range map[string]wire.RouteState{"UNAVAILABLE": wire.RouteUnavailable, "TRYAGAIN": wire.RouteReconfiguring} {
+		t.Run(prefix, func(t *testing.T) {
+			f := startFixture(t)
+			client := f.dialServer()
+			client.sendInput("SET %s value\n", f.cluster.FindKey(1))
+			client.requireLines(`\+OK`)
+			f.cluster.SetRoute(1, state, 1)
+			routertest.WaitUntil(t, func() bool {
+				_, servers := f.server.router.ListNodes()
+				return servers[1] < 0
+			})
+			client.sendInput("DBSIZE\n")
+			client.requireLines("-" + prefix + " .*partition 1.*")
+			f.movePartition(1, 0)
+			routertest.WaitUntil(t, func() bool { // Node 0 may have had the slots of the partition while that had no server.
+				_, servers := f.server.router.ListNodes()
+				return servers[1] == 0
+			})
+			client.sendInput("DBSIZE\n")
+			client.requireLines(":1")
+		})
 	}
 }

@@ -2,10 +2,13 @@ package resp
 
 import (
 	"errors"
+	"fmt"
+	"iter"
 
 	"github.com/tidwall/redcon"
 
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/network/router"
 )
 
 // maxUnauthenticatedCommands bounds the commands that a connection may send before a successful AUTH.
@@ -25,7 +28,20 @@ func handleAuth(c *connection, arguments [][]byte) ([]byte, error) {
 		return nil, errors.New("WRONGPASS invalid password")
 	}
 	c.authenticated, c.passwordDigest, c.passwordPolicy = true, credentials.HashPassword(arguments[len(arguments)-1]), nil
+	if credential != nil {
+		c.limits = credentials.GetPasswordLimits(arguments[len(arguments)-1])
+	}
 	return redcon.AppendOK(nil), nil
+}
+
+// checkKeys refuses a command unless the connection's password permits all of its keys.
+func (c *connection) checkKeys(keys iter.Seq2[int, []byte], isWrite bool) error {
+	for _, key := range keys {
+		if err := c.limits.CheckAccess(key, isWrite); err != nil {
+			return fmt.Errorf("%w: %w", router.ErrForbidden, err)
+		}
+	}
+	return nil
 }
 
 // recheckPassword ends the connection's authentication, and the connection, once the node no longer accepts its password.

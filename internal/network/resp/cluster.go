@@ -1,23 +1,16 @@
 package resp
 
 import (
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"strconv"
-	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
 )
-
-// routesTimeout bounds the wait for a node's first routes. ioredis waits 1 s for CLUSTER SLOTS.
-const routesTimeout = 750 * time.Millisecond
-
-// ownedSlotsLifetime spreads the cost of assigning the slots over many connections.
-const ownedSlotsLifetime = 100 * time.Millisecond
 
 // shard is a node that is advertised to cluster clients.
 type shard struct {
@@ -33,7 +26,7 @@ var clusterSubcommands = []subcommand{
 	{"SHARDS", 0, 0, refuseIfIsolated(describeShards)},
 	{"NODES", 0, 0, refuseIfIsolated(describeNodes)},
 	{"INFO", 0, 0, describeCluster},
-	{"KEYSLOT", 1, 1, func(_ *connection, arguments [][]byte) (any, error) { return computeSlot(arguments[0]), nil }},
+	{"KEYSLOT", 1, 1, func(_ *connection, arguments [][]byte) (any, error) { return model.ComputeSlot(arguments[0]), nil }},
 	{"MYID", 0, 0, func(c *connection, _ [][]byte) (any, error) { return c.server.computeNodeID(c.server.nodeName), nil }},
 }
 
@@ -41,59 +34,16 @@ func (s *Server) computeNodeID(name string) string {
 	return fmt.Sprintf("%.20x", sha256.Sum256([]byte(s.cluster.ID+"/"+name)))
 }
 
-// listShards is listKnownShards after a wait for the first routes.
-func (s *Server) listShards() []shard {
-	ctx, cancel := context.WithTimeout(s.readCtx, routesTimeout)
-	defer cancel()
-	_ = s.router.WaitForRoutes(ctx) // Without routes, no node serves.
-	return s.listKnownShards()
-}
-
 func (s *Server) getClientAddress() string {
 	id, _ := s.cluster.FindNode(s.nodeName)
 	return s.cluster.Nodes[id].ClientAddress
 }
 
-// ownedSlots is a result of listOwnedSlots.
-type ownedSlots struct {
-	ranges    []slotRange
-	expiresAt time.Duration
-}
-
-// listOwnedSlots returns this node's slots, as of at most ownedSlotsLifetime before now.
-func (s *Server) listOwnedSlots(now time.Duration) []slotRange {
-	owned := s.ownedSlots.Load()
-	if owned == nil || now >= owned.expiresAt {
-		owned = &ownedSlots{expiresAt: now + ownedSlotsLifetime}
-		for _, shard := range s.listKnownShards() {
-			if shard.isSelf {
-				owned.ranges = shard.ranges
-			}
-		}
-		s.ownedSlots.Store(owned)
-	}
-	return owned.ranges
-}
-
-// listKnownShards returns the nodes that serve a partition, or else this node. It omits one that this node has just lost,
-// because redis-py uses up its retries long before the routes change. If the routes outlast a failover, or this node is
-// isolated, the fault is this node's, and it must not claim the slots of all others.
-func (s *Server) listKnownShards() []shard {
-	nodes, isIsolated := s.router.ListNodes(), s.router.IsIsolated()
-	reachesServer := slices.ContainsFunc(nodes, func(node router.NodeState) bool { return node.IsServing && !node.IsUnreachable })
-	isLive := make([]bool, len(nodes))
-	for index, node := range nodes {
-		switch {
-		case isIsolated:
-			isLive[index] = node.IsServing && node.Name != s.nodeName
-		case reachesServer:
-			isLive[index] = node.IsServing && !node.IsUnreachable
-		default:
-			isLive[index] = node.IsServing && node.FailureDuration >= s.getRequestTimeout()
-		}
-	}
-	if !slices.Contains(isLive, true) {
-		nodes, isLive = []router.NodeState{{Name: s.nodeName, ClientAddress: s.getClientAddress()}}, []bool{true}
+// listShards returns the nodes that have slots. If no node serves, this one has all.
+func (s *Server) listShards() []shard {
+	nodes, ranges := []router.NodeState{{Name: s.nodeName, ClientAddress: s.getClientAddress()}}, []slotRange{{last: model.SlotCount - 1}}
+	if current := s.waitForTopology(ownConnectivity); current != nil {
+		nodes, ranges = current.nodes, current.owners.listRanges(includeAll)
 	}
 	shards := make([]shard, len(nodes))
 	for index, node := range nodes {
@@ -101,7 +51,7 @@ func (s *Server) listKnownShards() []shard {
 		port, _ := strconv.Atoi(portText)
 		shards[index] = shard{id: s.computeNodeID(node.Name), host: host, port: port, isSelf: node.Name == s.nodeName}
 	}
-	for _, slots := range assignSlots(isLive).listRanges(func(int) bool { return true }) {
+	for _, slots := range ranges {
 		shards[slots.owner].ranges = append(shards[slots.owner].ranges, slots)
 	}
 	return slices.DeleteFunc(shards, func(shard shard) bool { return len(shard.ranges) == 0 })
@@ -113,6 +63,7 @@ func refuseIfIsolated(describe func(*connection, [][]byte) (any, error)) func(*c
 		if c.server.router.IsIsolated() {
 			return nil, errors.New("UNAVAILABLE the slots are unknown: this node reaches no metadata leader and at most a minority of the other nodes")
 		}
+		c.paceSlotRequests()
 		return describe(c, arguments)
 	}
 }
@@ -165,5 +116,5 @@ func describeNodes(c *connection, _ [][]byte) (any, error) {
 func describeCluster(c *connection, _ [][]byte) (any, error) {
 	return fmt.Sprintf("cluster_state:ok\r\ncluster_slots_assigned:%[1]d\r\ncluster_slots_ok:%[1]d\r\ncluster_slots_pfail:0\r\n"+
 		"cluster_slots_fail:0\r\ncluster_known_nodes:%[2]d\r\ncluster_size:%[2]d\r\ncluster_current_epoch:0\r\ncluster_my_epoch:0\r\n",
-		slotCount, len(c.server.listShards())), nil
+		model.SlotCount, len(c.server.listShards())), nil
 }

@@ -12,15 +12,16 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestSlotsAreCoveredAndMoveOnlyFromTheNodeThatFails(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		isLive := append(rapid.SliceOfN(rapid.Bool(), 1, 200).Draw(t, "isLive"), true)
-		before, failed := assignSlots(isLive), rapid.IntRange(0, len(isLive)-2).Draw(t, "failed")
+		before, failed := spreadSlots(isLive), rapid.IntRange(0, len(isLive)-2).Draw(t, "failed")
 		isLive[failed] = false
-		after, nextSlot := assignSlots(isLive), 0
+		after, nextSlot := spreadSlots(isLive), 0
 		for block, owner := range before {
 			require.True(t, owner == failed || owner == after[block])
 		}
@@ -28,7 +29,7 @@ func TestSlotsAreCoveredAndMoveOnlyFromTheNodeThatFails(t *testing.T) {
 			require.True(t, slots.first == nextSlot && slots.last >= slots.first && isLive[slots.owner], "%+v", slots)
 			nextSlot = slots.last + 1
 		}
-		require.Equal(t, slotCount, nextSlot)
+		require.Equal(t, model.SlotCount, nextSlot)
 	})
 }
 
@@ -55,8 +56,8 @@ func TestClusterCommandsFollowTheRoutes(t *testing.T) {
 	shards, err := client.ClusterShards(ctx).Result()
 	require.NoError(t, err)
 	require.Len(t, shards, 3)
-	require.Equal(t, []redis.SlotRange{{Start: 0, End: 5460}}, shards[0].Slots)
-	require.Contains(t, client.ClusterNodes(ctx).Val(), client.ClusterMyID(ctx).Val()+" 127.0.0.1:4@0 myself,master - 0 0 0 connected 0-5460\n")
+	require.Equal(t, []redis.SlotRange{{Start: 0, End: 2730}, {Start: 8192, End: 10922}}, shards[0].Slots)
+	require.Contains(t, client.ClusterNodes(ctx).Val(), client.ClusterMyID(ctx).Val()+" 127.0.0.1:4@0 myself,master - 0 0 0 connected 0-2730 8192-10922\n")
 	require.Contains(t, client.ClusterInfo(ctx).Val(), "cluster_size:3\r\n")
 
 	f.cluster.SetRoutes([]wire.Route{{Partition: 1}, {Partition: 4}})
@@ -78,6 +79,7 @@ func TestEveryNodePushesAMigrationUnderOneID(t *testing.T) {
 	first := startFixture(t)
 	var clients []*rawClient
 	for _, f := range []*fixture{first, startServer(t, first.cluster, defaultLimits)} {
+		f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
 		client := f.dialServer()
 		client.sendInput("CLIENT MAINT_NOTIFICATIONS ON\nHELLO 3\nCLIENT MAINT_NOTIFICATIONS ON\nGET key\n")
 		client.requireLines("-ERR notifications need RESP3.*", "%7")
@@ -91,7 +93,7 @@ func TestEveryNodePushesAMigrationUnderOneID(t *testing.T) {
 		id, err := client.reader.ReadString('\n')
 		require.NoError(t, err)
 		ids = append(ids, id)
-		client.requireLines(`\*\d`, `\*3`, `\$11`, "127.0.0.1:5", `\$11`, "127.0.0.1:[46]", `\$\d+`, `5461-\d+`)
+		client.requireLines(`\*\d`, `\*3`, `\$11`, "127.0.0.1:5", `\$11`, "127.0.0.1:4", `\$\d+`, `0-[-,\d]+`)
 	}
 	require.Equal(t, ids[0], ids[1])
 }
@@ -120,7 +122,7 @@ func TestClientNameLastsUntilReset(t *testing.T) {
 func TestOnlyAClientThatRoutesBySlotsIsRedirected(t *testing.T) {
 	f := startFixture(t)
 	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
-	require.Equal(t, []int{0x31c3, 0x31c3, 12182}, []int{computeSlot([]byte("123456789")), computeSlot([]byte("a{123456789}{b}")), computeSlot([]byte("foo"))})
+	require.Equal(t, []int{0x31c3, 0x31c3, 12182}, []int{model.ComputeSlot([]byte("123456789")), model.ComputeSlot([]byte("a{123456789}{b}")), model.ComputeSlot([]byte("foo"))})
 	ownedKeys := listOwnedKeys()
 	for _, variant := range []struct {
 		library  string
@@ -132,7 +134,7 @@ func TestOnlyAClientThatRoutesBySlotsIsRedirected(t *testing.T) {
 		{"ioredis", slices.Repeat(ownedKeys[:3], 30), ":0"},
 		{"ioredis", append([]string{"foo"}, ownedKeys...), ":0"},
 	} {
-		client := f.dialWithKeys(variant.library, variant.keys)
+		client := f.dialBeforeMove(variant.library, variant.keys)
 		client.sendInput("EXISTS foo\n")
 		client.requireLines(variant.expected)
 	}
@@ -142,7 +144,7 @@ func TestOnlyAClientThatRoutesBySlotsIsRedirected(t *testing.T) {
 func listOwnedKeys() []string {
 	var ownedKeys []string
 	for index := 0; len(ownedKeys) < 30; index++ {
-		if key := fmt.Sprint(index); computeSlot([]byte(key)) < slotCount/3 {
+		if key := fmt.Sprint(index); model.ComputeSlot([]byte(key)) < model.SlotCount/6 {
 			ownedKeys = append(ownedKeys, key)
 		}
 	}
@@ -157,10 +159,26 @@ func (f *fixture) dialWithKeys(library string, keys []string) *rawClient {
 	return client
 }
 
+// movePartition returns once the connections' next commands see that node serves partition.
+func (f *fixture) movePartition(partition model.PartitionID, node model.NodeID) {
+	f.cluster.SetRoute(partition, wire.RouteWritable, node)
+	routertest.WaitUntil(f.t, func() bool {
+		return f.server.getSlotMoves(f.readClock()).owners[model.ComputeSlot(f.cluster.FindKey(partition))] == int(node)
+	})
+}
+
+// dialBeforeMove is dialWithKeys, after which the slot of the key foo moves between the other two nodes.
+func (f *fixture) dialBeforeMove(library string, keys []string) *rawClient {
+	client := f.dialWithKeys(library, keys)
+	_, servers := f.server.router.ListNodes()
+	f.movePartition(4, model.NodeID(3-servers[4]))
+	return client
+}
+
 func TestRedirectionKeepsTheOrderOfWrites(t *testing.T) {
 	f := startFixture(t)
 	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
-	client := f.dialWithKeys("ioredis", listOwnedKeys())
+	client := f.dialBeforeMove("ioredis", listOwnedKeys())
 	client.sendInput("SET foo a\nSET foo b\n")
 	client.requireLines(`\+OK`, `\+OK`)
 }

@@ -51,8 +51,6 @@ type connection struct {
 	isInCommand  bool
 	// lastArrivalTime is that of the previous command, or zero.
 	lastArrivalTime time.Duration
-	// refusedBytes is the size of the current command, if an overload has refused it.
-	refusedBytes int
 	// lastCursor is that of the last SCAN reply. It outlasts its eviction from the cursorTable.
 	lastCursor storedCursor
 	// quitting ends the connection after the current command.
@@ -69,6 +67,7 @@ func newConnection(server *Server, socket net.Conn, client *clientSocket, id int
 
 // Read is the parser's source. It applies readDeadline only when the read buffer is empty.
 func (c *connection) Read(buffer []byte) (int, error) {
+	c.pipeline.uncorkRequests()
 	c.pipeline.setCorked(false)
 	if !c.authenticated {
 		c.readDeadline = c.authenticationDeadline
@@ -94,6 +93,7 @@ func (c *connection) serveCommands() {
 			c.quitting = c.quitting || c.unauthenticatedCount >= maxUnauthenticatedCommands
 		}
 	}
+	c.endTransaction()
 	c.server.slotNotifier.removeSubscriber(c.pipeline)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		c.client.presence.hasInputEnded.Store(true)
@@ -114,6 +114,7 @@ func (c *connection) serveCommands() {
 // serveCommand reads and starts one command. An error ends the connection.
 func (c *connection) serveCommand() error {
 	if c.lastArrivalTime != 0 && c.server.readClock()-c.lastArrivalTime >= c.server.limits.getLateAge() {
+		c.pipeline.uncorkRequests()
 		c.client.waitForReset() // The pipeline was full for long enough that the client may have timed out.
 	}
 	c.readDeadline, c.isInCommand = time.Time{}, false
@@ -121,7 +122,7 @@ func (c *connection) serveCommand() error {
 	if err := c.parser.waitForInput(); err != nil {
 		return err
 	}
-	command := &command{protocol: c.protocol, arrivedWithPrevious: isBuffered}
+	command := &command{protocol: uint8(c.protocol), arrivedWithPrevious: isBuffered}
 	c.isInCommand = true
 	argumentCount, err := c.parser.startCommand()
 	if err != nil || argumentCount == 0 {
@@ -131,36 +132,68 @@ func (c *connection) serveCommand() error {
 	if err == nil {
 		err = c.noteArrival(command)
 	}
+	command.resendRule, command.mayHaveSuccessor = c.getResendRule(), refusal != nil || isBuffered || c.parser.reader.Buffered() > 0
+	if err == nil && refusal == nil && c.limits != nil && command.spec.shared != nil {
+		refusal = c.checkKeys(command.iterateKeys(), command.spec.operation.IsWrite())
+	}
+	if err == nil && refusal == nil {
+		if refusal = c.checkSlot(command); errors.Is(refusal, errDisconnection) {
+			err = refusal
+		}
+	}
 	if err != nil {
 		c.pipeline.memory.addBytes(-command.heldBytes)
 		return err
 	}
-	command.resendRule, command.mayHaveSuccessor = c.getResendRule(), refusal != nil || isBuffered || c.parser.reader.Buffered() > 0
-	if refusal == nil {
-		refusal = c.checkSlot(command)
-	}
-	if refusal == nil && command.spec.handle == nil {
-		if size := command.heldBytes; errors.Is(c.pipeline.addKeyCommand(command), router.ErrOverloaded) {
-			c.refusedBytes += size
-		}
-		return nil
-	}
 	var reply []byte
 	if refusal == nil {
-		reply, refusal = command.spec.handle(c, command.arguments)
+		reply, refusal = c.startCommand(command)
 	}
 	if refusal != nil {
-		reply = redcon.AppendError(nil, refusal.Error())
-		wasInTransaction := c.hasRefusedMulti
-		if command.spec != nil && command.spec.noteRefusal != nil {
-			command.spec.noteRefusal(c, command.arguments)
-		}
-		if c.hasRefusedMulti && !wasInTransaction {
-			reply = c.adaptMultiRefusal(reply)
-		}
+		reply = c.refuseCommand(command, refusal)
 	}
-	c.pipeline.addReply(command, reply)
+	if reply != nil {
+		command.precedesExec = c.transaction.phase == multiQueuing && c.parser.reader.Buffered() > 0
+		c.pipeline.addReply(command, reply)
+	}
 	return c.parser.discardCommand()
+}
+
+// startCommand returns the reply or the refusal of command, or neither if it has added its operations to the pipeline.
+func (c *connection) startCommand(command *command) (reply []byte, refusal error) {
+	switch spec := command.spec; {
+	case c.transaction.phase != multiNone && spec.scope < scopeTransactionEnd:
+		return c.queueCommand(command)
+	case spec.handle != nil:
+		if spec.name != "MULTI" {
+			c.pipeline.uncorkRequests()
+		}
+		return spec.handle(c, command.arguments)
+	case spec.shared == nil:
+		reply, refusal = c.planExec(command)
+	default:
+		refusal = c.planCommand(command)
+	}
+	if size := command.heldBytes; reply == nil && refusal == nil && errors.Is(c.pipeline.addKeyCommand(command), router.ErrOverloaded) {
+		c.pipeline.refusedBytes += size
+	}
+	return reply, refusal
+}
+
+// refuseCommand returns the reply for refusal, and lets no command that depends on the refused one run.
+func (c *connection) refuseCommand(command *command, refusal error) []byte {
+	c.pipeline.uncorkRequests()
+	reply, phase := redcon.AppendError(nil, refusal.Error()), c.transaction.phase
+	if phase == multiQueuing {
+		c.transaction.phase = multiAborted
+	}
+	if command.spec != nil && command.spec.noteRefusal != nil {
+		command.spec.noteRefusal(c, command.arguments)
+	}
+	if c.transaction.phase == multiRefused && phase != multiRefused {
+		return c.adaptMultiRefusal(reply)
+	}
+	return reply
 }
 
 // noteArrival returns an error if the command may have waited in the socket until its client gave up. It can have
@@ -201,17 +234,15 @@ func (c *connection) readArguments(command *command, argumentCount int) (refusal
 	if scopeRefusal != nil && command.spec.noteRefusal == nil {
 		return scopeRefusal, nil
 	}
-	command.arguments = slices.Grow(command.firstArguments[:0], min(argumentCount-1, 16))
-	for position := 1; position < argumentCount; position++ {
-		description, limit := command.spec.getArgumentLimit(position)
+	command.words = append(slices.Grow(command.firstWords[:0], min(argumentCount, 16)), name)
+	for index := range argumentCount - 1 {
+		description, limit := command.spec.getArgumentLimit(index)
 		argument, refusal, err := c.readArgument(command, description, limit)
 		if refusal != nil || err != nil {
 			return refusal, err
 		}
-		command.arguments = append(command.arguments, argument)
-	}
-	if scopeRefusal == nil && command.spec.parse != nil {
-		return command.spec.parse(command), nil
+		command.words = append(command.words, argument)
+		command.arguments = command.words[1:]
 	}
 	return scopeRefusal, nil
 }
@@ -229,7 +260,7 @@ func (c *connection) readArgument(command *command, description string, limit in
 	case command.heldBytes+size <= unrefusedBytes:
 		c.pipeline.memory.addBytes(size)
 	case !c.pipeline.memory.reserveBytes(size):
-		c.refusedBytes += size
+		c.pipeline.refusedBytes += size
 		return nil, errNoMemory, nil
 	}
 	command.heldBytes, command.argumentBytes = command.heldBytes+size, command.argumentBytes+length

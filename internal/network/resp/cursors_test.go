@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	kvcommand "github.com/pinecrest-freight/salvor/internal/kv/command"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
@@ -68,7 +69,7 @@ func TestLongPatternShortensThePage(t *testing.T) {
 		require.NoError(t, client.Set(ctx, fmt.Sprintf("%04096d", index), "", 0).Err())
 	}
 	for pattern, expectedCount := range map[string]int{
-		"*[" + strings.Repeat("0-9", maxPatternSize/3-1) + "]": 100, "*" + strings.Repeat("?", maxPatternSize-1): 62,
+		"*[" + strings.Repeat("0-9", kvcommand.MaxPatternSize/3-1) + "]": 100, "*" + strings.Repeat("?", kvcommand.MaxPatternSize-1): 62,
 	} {
 		keys, _ := client.Scan(ctx, 0, pattern, 1000).Val()
 		require.Len(t, keys, expectedCount)

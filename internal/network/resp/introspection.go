@@ -1,9 +1,9 @@
 package resp
 
 import (
-	"strings"
-
 	"github.com/tidwall/redcon"
+
+	kvcommand "github.com/pinecrest-freight/salvor/internal/kv/command"
 )
 
 // commandSubcommands read the table through the Server, because the table refers to them.
@@ -15,7 +15,7 @@ var commandSubcommands = []subcommand{
 
 func (s *Server) listCommandNames() (names [][]byte) {
 	for _, spec := range s.commandSpecs {
-		names = append(names, []byte(strings.ToLower(spec.name)))
+		names = append(names, []byte(spec.getLowerName()))
 	}
 	return names
 }
@@ -44,23 +44,23 @@ func (s *commandSpec) describeCommand() []any {
 		arity = -arity
 	}
 	none := []any{}
-	if s.handle != nil {
-		return []any{strings.ToLower(s.name), arity, none, 0, 0, 0, none, none, none, none}
+	keys := s.shared
+	if s.name == "WATCH" {
+		keys = &kvcommand.Spec{KeyCount: 1, KeyStep: 1}
+	} else if keys == nil || keys.KeyCount == 0 {
+		return []any{s.getLowerName(), arity, none, 0, 0, 0, none, none, none, none}
 	}
 	var flag, category, access redcon.SimpleString = "readonly", "@read", "RO"
 	if s.operation.IsWrite() {
 		flag, category, access = "write", "@write", "RW"
 	}
-	lastKey := 1
-	if s.hasManyKeys() {
-		lastKey = -1
+	lastKey, lastOffset, step := keys.KeyCount, keys.KeyCount-1, max(keys.KeyStep, 1)
+	if keys.KeyStep != 0 {
+		lastKey, lastOffset = -1, -1
 	}
-	keys := mapReply{
+	keySpec := mapReply{
 		"flags", []any{access}, "begin_search", mapReply{"type", "index", "spec", mapReply{"index", 1}},
-		"find_keys", mapReply{"type", "range", "spec", mapReply{"lastkey", min(lastKey, 0), "keystep", 1, "limit", 0}},
+		"find_keys", mapReply{"type", "range", "spec", mapReply{"lastkey", lastOffset, "keystep", step, "limit", 0}},
 	}
-	return []any{strings.ToLower(s.name), arity, []any{flag}, 1, lastKey, 1, []any{category}, none, []any{keys}, none}
+	return []any{s.getLowerName(), arity, []any{flag}, 1, lastKey, step, []any{category}, none, []any{keySpec}, none}
 }
-
-// hasManyKeys reports whether every argument of a command on keys is a key.
-func (s *commandSpec) hasManyKeys() bool { return strings.HasSuffix(s.usage, "[key ...]") }

@@ -2,9 +2,11 @@ package resp
 
 import (
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
+	kvcommand "github.com/pinecrest-freight/salvor/internal/kv/command"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -14,22 +16,37 @@ import (
 // only their number can bound their memory.
 const maxPendingGets = 32
 
+// maxSharedSize bounds the transactionPart.size of the operations that share a request.
+const maxSharedSize = 256 << 10
+
 var errPredecessorTimeout = errors.New("TRYAGAIN request not applied: earlier commands used up the timeout")
 
-// operation is the part of a command that concerns one key.
+// operation is the part of a command that concerns one key, or that is one transaction.
 type operation struct {
 	command *command
 	// index is that of the key in command.arguments.
 	index int
-	next  *operation
+	// part is nil for a plain request.
+	part *transactionPart
+	next *operation
 }
 
-func (o *operation) getKey() []byte { return o.command.arguments[o.index] }
+func (o *operation) getKey() []byte { return o.getKeys()[0] }
+
+func (o *operation) getKeys() [][]byte {
+	if o.part != nil {
+		return o.part.keys
+	}
+	return o.command.arguments[o.index : o.index+1]
+}
 
 // keyQueue is the list of a key's pending operations. Only the oldest of them are at the router, so no retry can
-// reorder them.
+// reorder them. An operation on several keys makes its queue that of all of them, until it is empty.
 type keyQueue struct {
 	pipeline *pipeline
+	// keys holds those of pipeline.queues that lead here.
+	keys     []string
+	firstKey [1]string
 	// The operations from first to lastSubmitted share one request, and those up to last wait for it.
 	first, lastSubmitted, last *operation
 	submitTime                 time.Duration
@@ -42,72 +59,101 @@ type keyQueue struct {
 
 // canShareRequest reports whether the request of o.next can answer o too. Consecutive reads return one value, and a SET
 // that the next write overwrites at once is invisible. PUT needs a receipt of its own, and options may be refused.
+// Transactions are concatenated.
 func (o *operation) canShareRequest() bool {
 	if o.next == nil {
 		return false
 	}
 	current, next := o.command, o.next.command
-	isOverwritten := current.spec.reply == replyOK && (current.options == nil) == (next.options == nil) &&
-		!current.options.ReadsKey() && !next.options.ReadsKey()
-	return next.spec.operation == current.spec.operation && (isOverwritten || !current.spec.operation.IsWrite())
-}
-
-// getKeys returns the arguments of a parsed command on keys, without the value of a set.
-func (c *command) getKeys() [][]byte {
-	if c.spec.operation == wire.OperationSet {
-		return c.arguments[:1]
+	if o.part != nil || o.next.part != nil {
+		return o.part.isConcatenable() && o.next.part.isConcatenable() && o.part.operation == o.next.part.operation && current.protocol == next.protocol
 	}
-	return c.arguments
+	isOverwritten := current.spec.reply == kvcommand.ReplyOK && (current.options == nil) == (next.options == nil) &&
+		!current.options.ReadsKey() && !next.options.ReadsKey()
+	return next.spec.operation == current.spec.operation && (isOverwritten || !current.spec.operation.IsWrite()) &&
+		string(o.getKey()) == string(o.next.getKey())
 }
 
-// addKeyCommand adds one operation for each key of command. It blocks while the pipeline is full. It returns the
+// isConcatenable accepts a nil receiver.
+func (t *transactionPart) isConcatenable() bool {
+	return t != nil && !t.isAlone && t.Watches == nil && t.IdempotencyID == nil
+}
+
+// iterateKeys is for a command of kvcommand.Table.
+func (c *command) iterateKeys() iter.Seq2[int, []byte] { return c.spec.shared.IterateKeys(c.arguments) }
+
+// addKeyCommand adds the operations of command. It blocks while the pipeline is full. It returns the
 // error of a command that has already failed.
 func (p *pipeline) addKeyCommand(command *command) error {
-	keyCount := len(command.getKeys())
-	isGet := command.spec.operation == wire.OperationGet || command.options != nil && command.options.ReturnsValue
-	if isGet {
-		command.values = slices.Grow(command.firstValue[:0], keyCount)[:keyCount]
-	}
-	if command.spec.reply == replyReceipt {
-		command.partition = model.PartitionForKey(command.arguments[0], p.server.cluster.Partitions)
-	}
-	command.pendingKeyCount = keyCount
+	operationCount := 1 + len(command.laterOperations)
+	command.pendingKeyCount = operationCount
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.appendCommand(command)
-	for index, key := range command.arguments[:keyCount] {
-		p.waitUntil(func() bool { return p.operationCount < maxPipelineLength && (!isGet || p.getCount < maxPendingGets) })
+	for index := range operationCount {
+		added := &command.firstOperation
+		if index > 0 {
+			added = command.laterOperations[index-1]
+		}
+		added.command = command
+		var queue *keyQueue
+		p.waitUntil(func() (canJoin bool) {
+			queue, canJoin = p.findQueue(added.getKeys())
+			return canJoin && p.operationCount < maxPipelineLength && (!command.returnsValues || p.getCount < maxPendingGets)
+		})
 		if command.err != nil { // The reply is an error already, so the other keys need no request.
-			command.pendingKeyCount -= keyCount - index
+			command.pendingKeyCount -= operationCount - index
 			p.emitReplies()
 			break
 		}
 		p.operationCount++
-		if isGet {
+		if command.returnsValues {
 			p.getCount++
 		}
-		added := &command.firstOperation
-		if index > 0 {
-			added = new(operation)
-		}
-		added.command, added.index = command, index
-		p.addOperation(key, added)
+		p.caller, p.hasCorkedRequests = callerConnection, true
+		p.addOperation(queue, added)
+		p.caller = callerOther
 	}
 	return command.err
 }
 
-func (p *pipeline) addOperation(key []byte, added *operation) {
-	queue := p.queues[string(key)]
-	if queue == nil {
-		queue = &keyQueue{pipeline: p, first: added, last: added}
-		p.queues[string(key)] = queue
-		queue.startOperations(false)
-		return
+// findQueue returns the queue that has pending operations on keys, or nil. An operation cannot join several, or one with too many keys.
+func (p *pipeline) findQueue(keys [][]byte) (queue *keyQueue, canJoin bool) {
+	for _, key := range keys {
+		if found := p.queues[string(key)]; found != nil && queue != nil && found != queue {
+			return nil, false
+		} else if found != nil {
+			queue = found
+		}
 	}
-	queue.last.next, queue.last = added, added
-	if queue.isSuspended {
+	return queue, queue == nil || len(queue.keys) < maxPipelineLength
+}
+
+// addOperation takes the result of findQueue.
+func (p *pipeline) addOperation(queue *keyQueue, added *operation) {
+	isNew := queue == nil
+	if isNew {
+		queue = &keyQueue{pipeline: p, first: added}
+		queue.keys = queue.firstKey[:0]
+	} else {
+		queue.last.next = added
+	}
+	queue.last = added
+	for _, key := range added.getKeys() {
+		if len(queue.keys) == 0 || p.queues[string(key)] == nil {
+			name := string(key)
+			p.queues[name], queue.keys = queue, append(queue.keys, name)
+		}
+	}
+	switch command := added.command; {
+	case !isNew && queue.isSuspended:
 		queue.refuseWaitingOperations()
+	case !isNew:
+	case (command.spec.reply == kvcommand.ReplyOK || added.part.isConcatenable()) && command.mayHaveSuccessor && command.heldBytes < maxLineSize:
+		p.unstartedQueues = append(p.unstartedQueues, queue)
+	default:
+		queue.startOperations(false)
 	}
 }
 
@@ -115,8 +161,11 @@ func (p *pipeline) addOperation(key []byte, added *operation) {
 // tells that the previous request on the key failed.
 func (q *keyQueue) startOperations(followsFailure bool) {
 	for ; q.first != nil; followsFailure = true {
-		for q.lastSubmitted = q.first; q.lastSubmitted.canShareRequest(); {
-			q.lastSubmitted = q.lastSubmitted.next
+		q.lastSubmitted = q.first
+		for size := q.first.getSharedSize(); q.lastSubmitted.canShareRequest(); q.lastSubmitted = q.lastSubmitted.next {
+			if size += q.lastSubmitted.next.getSharedSize(); size > maxSharedSize {
+				break
+			}
 		}
 		err := q.submitRequest(followsFailure)
 		if err == nil {
@@ -126,13 +175,49 @@ func (q *keyQueue) startOperations(followsFailure bool) {
 	}
 }
 
+// getSharedSize returns what the operation adds to a request that it shares.
+func (o *operation) getSharedSize() int {
+	if o.part == nil {
+		return 0
+	}
+	return o.part.size
+}
+
+// encodeTransaction concatenates the submitted operations.
+func (q *keyQueue) encodeTransaction() []byte {
+	transaction := &q.first.part.Transaction
+	if q.first != q.lastSubmitted {
+		transaction = &model.Transaction{}
+		for current := q.first; current != q.lastSubmitted.next; current = current.next {
+			transaction.Commands, transaction.Seed = append(transaction.Commands, current.part.Commands...), transaction.Seed^current.part.Seed
+		}
+	}
+	transaction.Protocol = q.first.command.protocol
+	return model.Append(nil, transaction)
+}
+
+// separateOperations reports whether the submitted operations are several transactions, of which one may have caused err. Each then
+// gets a request of its own.
+func (q *keyQueue) separateOperations(err error) bool {
+	if q.first.part == nil || q.first == q.lastSubmitted || !errors.Is(err, router.ErrInvalid) && !errors.Is(err, router.ErrDamaged) && !errors.Is(err, router.ErrReadOnly) {
+		return false
+	}
+	for current := q.first; current != q.lastSubmitted.next; current = current.next {
+		current.part.isAlone = true
+	}
+	return true
+}
+
 func (q *keyQueue) submitRequest(followsFailure bool) (err error) {
 	p, command := q.pipeline, q.lastSubmitted.command
 	if err = p.reserveReply(command); err != nil {
 		return err
 	}
 	request := router.Request{Operation: command.spec.operation, Key: q.lastSubmitted.getKey(), Options: command.options, Observer: q}
-	if request.Operation == wire.OperationSet {
+	if part := q.first.part; part != nil {
+		command = q.first.command // Every part takes effect, so the oldest bounds the wait.
+		request.Operation, request.Key, request.Value = part.operation, part.keys[0], q.encodeTransaction()
+	} else if request.Operation == wire.OperationSet {
 		request.Value = command.arguments[1]
 	}
 	q.submitTime = p.server.readClock()
@@ -141,6 +226,7 @@ func (q *keyQueue) submitRequest(followsFailure bool) (err error) {
 	}
 	q.gate = writeGate{pipeline: p, lateTime: command.arrivalTime + p.server.limits.getLateAge(), sequence: q.first.command.sequence}
 	request.Gate = &q.gate
+	request.IsCorked = p.caller == callerConnection
 	call, err := p.server.router.Submit(request, q.handleOutcome)
 	if request.Operation.IsWrite() {
 		q.writeCall = call
@@ -153,12 +239,18 @@ func (q *keyQueue) handleOutcome(response *wire.Response, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err == nil {
-		p.progressTime = max(p.progressTime, q.submitTime)
+		p.caller, p.progressTime = callerSuccess, max(p.progressTime, q.submitTime)
+		defer func() { p.caller = callerOther }()
 	}
 	if err == nil && response.Verdict == wire.VerdictValueTooLarge {
 		if err = q.resubmitWrite(response.ValueSize); err == nil {
 			return
 		}
+	}
+	if err != nil && q.separateOperations(err) {
+		q.writeCall = nil
+		q.startOperations(false)
+		return
 	}
 	q.finishRequest(response, err)
 	q.startOperations(err != nil)
@@ -168,7 +260,9 @@ func (q *keyQueue) finishRequest(response *wire.Response, err error) {
 	finished := q.first
 	q.first, q.lastSubmitted.next, q.writeCall = q.lastSubmitted.next, nil, nil
 	if q.first == nil {
-		delete(q.pipeline.queues, string(finished.getKey()))
+		for _, key := range q.keys {
+			delete(q.pipeline.queues, key)
+		}
 	}
 	q.pipeline.finishOperations(finished, response, err)
 }
@@ -225,7 +319,7 @@ func (p *pipeline) computeDeadline(command *command, now time.Duration, followsF
 	switch isLate := now-command.arrivalTime >= limits.getLateAge(); {
 	case p.server.pauses.getPeriodAt(now) != p.client.period:
 		return 0, newRefusal(errPaused)
-	case p.broken || isLate && command.spec.operation.IsWrite() && p.client.isAbandoned(0):
+	case p.broken || isLate && command.isWrite() && p.client.isAbandoned(0):
 		return 0, newRefusal(errAbandoned)
 	case start+p.server.getRequestTimeout()-now < limits.requestTimeout/8: // A write with almost no time left would only end as UNKNOWN.
 		return 0, errPredecessorTimeout
@@ -235,13 +329,35 @@ func (p *pipeline) computeDeadline(command *command, now time.Duration, followsF
 
 // finishOperations gives one outcome to the list that starts with first.
 func (p *pipeline) finishOperations(first *operation, response *wire.Response, err error) {
+	var replies, rest []byte
+	if err == nil {
+		if rest = response.Value; first != nil && first.part != nil && first.command == p.head {
+			p.output = slices.Grow(p.output, len(rest))
+		}
+	}
 	for current := first; current != nil; current = current.next {
-		current.command.recordOutcome(current.index, response, err, &p.memory)
-		p.releaseReservation(current.command)
+		command := current.command
+		if command.spec.reply == kvcommand.ReplyReceipt || command.spec.shared == nil {
+			command.partition = p.server.router.FindPartition(current.getKey())
+		}
+		if current.part == nil || err != nil {
+			command.recordOutcome(current.index, response, err, &p.memory)
+		} else {
+			if replies = rest; current.next != nil {
+				replies, rest = kvcommand.CutReplies(rest, len(current.part.Commands))
+			}
+			command.recordReplies(current.part, replies, response, &p.memory)
+		}
+		p.releaseReservation(command)
 		p.operationCount--
-		if current.command.values != nil {
+		if command.returnsValues {
 			p.getCount--
 		}
 	}
 	p.emitReplies()
+	for current := first; current != nil; current = current.next {
+		if command := current.command; command.isReplyBorrowed && command.sequence > p.answeredCount.Load() {
+			command.reply, command.isReplyBorrowed = slices.Clone(command.reply), false
+		}
+	}
 }

@@ -15,6 +15,8 @@ func (s *session) isGoRedis() bool {
 
 func (s *session) isIORedis() bool { return strings.HasPrefix(s.labels.libraryName, "ioredis") }
 
+func (s *session) isRedisPy() bool { return strings.HasPrefix(s.labels.libraryName, "redis-py") }
+
 // resendRule says after which errors a library's resend would repeat or reorder other commands.
 type resendRule uint8
 
@@ -33,7 +35,7 @@ func (s *session) getResendRule() resendRule {
 	switch {
 	case s.isGoRedis():
 		return resendsPipeline
-	case strings.HasPrefix(s.labels.libraryName, "redis-py"):
+	case s.isRedisPy():
 		return resendsAfterPipeline
 	case s.isIORedis():
 		return resendsAfterDelay

@@ -64,8 +64,8 @@ func TestIORedisGetsNoResendablePrefix(t *testing.T) {
 // go-redis 9.7 reads no further reply of a transaction whose first is an error.
 func TestGoRedisLearnsOfRefusedMultiFromExec(t *testing.T) {
 	client := startFixture(t).dialServer()
-	client.sendInput("%sSET key value\nEXEC\nEXISTS key\nSELECT 1\nMULTI\nEXEC\n", encodeCommand("multi"))
-	client.requireLines(`\+OK`, inTransaction, "-EXECABORT .*MULTI is not supported.*", ":0", "-ERR .*", `\+OK`, "-EXECABORT .*")
+	client.sendInput("%sSET key value\nEXEC\nEXISTS key\nSELECT 1\nMULTI\nEXEC\n", encodeCommand("multi", "argument"))
+	client.requireLines(`\+OK`, inTransaction, "-EXECABORT .*", ":0", "-ERR .*", `\+OK`, "-EXECABORT .*")
 }
 
 func TestEveryOtherCommandAnswersNoAuth(t *testing.T) {

@@ -20,6 +20,7 @@ type clientSocket struct {
 	server   *Server
 	raw      syscall.RawConn
 	input    inputQueue
+	output   outputQueue
 	presence presenceState
 	watch    closeWatch
 	// tls is nil without TLS.

@@ -10,13 +10,6 @@ import (
 // redisVersion is the version of Redis whose protocol the server follows. Some clients require one.
 const redisVersion = "7.0.0"
 
-func handlePing(_ *connection, arguments [][]byte) ([]byte, error) {
-	if len(arguments) == 0 {
-		return redcon.AppendString(nil, "PONG"), nil
-	}
-	return redcon.AppendBulk(nil, arguments[0]), nil
-}
-
 func handleQuit(c *connection, _ [][]byte) ([]byte, error) {
 	c.quitting = true
 	return redcon.AppendOK(nil), nil
@@ -46,7 +39,7 @@ func handleHello(c *connection, arguments [][]byte) ([]byte, error) {
 	}
 	return appendStructure(nil, mapReply{
 		"server", "salvor", "version", redisVersion, "proto", c.protocol, "id", int(c.id),
-		"mode", "standalone", "role", "master", "modules", []any{},
+		"mode", "cluster", "role", "master", "modules", []any{},
 	}, c.protocol), nil
 }
 
@@ -75,12 +68,17 @@ func applyHelloOptions(c *connection, options [][]byte) (err error) {
 
 func handleInfo(c *connection, arguments [][]byte) ([]byte, error) {
 	server := c.server
+	keyHash, counts := "unknown", server.router.GetSuccessCounts()
+	if keyMap, isStored := server.router.GetKeyMap(); isStored {
+		keyHash = keyMap.Hash.String()
+	}
 	sections := []struct{ name, fields string }{
-		{"Server", "server_name:salvor\r\nredis_version:" + redisVersion + "\r\nredis_mode:standalone\r\n"},
+		{"Server", "server_name:salvor\r\nredis_version:" + redisVersion + "\r\nredis_mode:cluster\r\n"},
 		{"Clients", fmt.Sprintf("connected_clients:%d\r\nmaxclients:%d\r\n",
 			server.getConnectionCount(), server.limits.connectionCount)},
+		{"Stats", fmt.Sprintf("local_requests:%d\r\nforwarded_requests:%d\r\n", counts.Local, counts.Forwarded)},
 		{"Cluster", "cluster_enabled:1\r\n"},
-		{"Salvor", fmt.Sprintf("node:%s\r\npartition_count:%d\r\n", server.nodeName, server.cluster.Partitions)},
+		{"Salvor", fmt.Sprintf("node:%s\r\npartition_count:%d\r\nkey_hash:%s\r\n", server.nodeName, server.cluster.Partitions, keyHash)},
 	}
 	var text []byte
 	for _, section := range sections {

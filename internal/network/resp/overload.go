@@ -17,14 +17,15 @@ const (
 // paceRefusals delays the next command after a refusal for an overload, while the node refuses more than
 // refusedBytesPerSecond. Clients that resend at once would otherwise take all of its CPU time (journal/overload.md).
 func (c *connection) paceRefusals() {
-	if c.refusedBytes == 0 {
+	if c.pipeline.refusedBytes == 0 {
 		return
 	}
 	limiter, now, delay := c.server.refusalLimiter, time.Now(), maxRefusalDelay
 	if limiter.TokensAt(now) > -refusedBytesPerSecond*maxRefusalDelay.Seconds() {
-		delay = min(delay, limiter.ReserveN(now, c.refusedBytes+refusalOverhead).DelayFrom(now))
+		delay = min(delay, limiter.ReserveN(now, c.pipeline.refusedBytes+refusalOverhead).DelayFrom(now))
 	}
-	if c.refusedBytes = 0; delay > 0 {
+	if c.pipeline.refusedBytes = 0; delay > 0 {
+		c.pipeline.uncorkRequests()
 		c.pipeline.setCorked(false)
 		// One longer sleep pays for many small commands.
 		_ = sleep.ForDuration(c.server.readCtx, max(delay, maxRefusalDelay/20))

@@ -1,11 +1,13 @@
 package resp
 
 import (
+	"errors"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/network/router"
 )
 
 const (
@@ -19,6 +21,17 @@ const (
 	lingerTime = 5 * time.Millisecond
 )
 
+// caller tells what the holder of a pipeline's mutex will do afterwards.
+type caller uint8
+
+const (
+	callerOther caller = iota
+	// callerConnection is the connection's goroutine, which calls uncorkRequests before it blocks.
+	callerConnection
+	// callerSuccess is a callback of the router, which replyQueue.flushPipelines follows.
+	callerSuccess
+)
+
 // pipeline holds the unanswered commands of one connection, and writes their replies in order. Replies
 // wait in output, not in the list of commands, so a client may send a long pipeline before it reads.
 type pipeline struct {
@@ -28,6 +41,16 @@ type pipeline struct {
 	memory memoryAccount
 
 	mutex sync.Mutex
+	// caller is callerOther while the mutex is free.
+	caller caller
+	// hasCorkedRequests and refusedBytes belong to the connection's goroutine. The latter counts the commands that an overload has refused.
+	hasCorkedRequests bool
+	refusedBytes      int
+	// transactionBytes belongs to it too. It is the part of memory that only EXEC releases.
+	transactionBytes int
+	// unstartedQueues begin with a write that awaits uncorkRequests. A further one of its key in the same input then shares its
+	// request, instead of waiting for its commit.
+	unstartedQueues []*keyQueue
 	// progress wakes the connection's goroutine when an operation or a write has ended.
 	progress     sync.Cond
 	head, tail   *command
@@ -68,18 +91,52 @@ func newPipeline(server *Server, socket net.Conn, client *clientSocket) *pipelin
 // waitUntil blocks until condition holds. The caller holds the mutex.
 func (p *pipeline) waitUntil(condition func() bool) {
 	for !condition() {
+		if p.hasCorkedRequests {
+			p.submitCorkedRequests()
+			continue
+		}
 		p.corked = false
 		p.startFlush()
 		p.progress.Wait()
 	}
 }
 
+// uncorkRequests sends the requests of the commands that have been read, in one message for each node.
+func (p *pipeline) uncorkRequests() {
+	if p.hasCorkedRequests {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.submitCorkedRequests()
+	}
+}
+
+// submitCorkedRequests is uncorkRequests for a caller that holds the mutex.
+func (p *pipeline) submitCorkedRequests() {
+	p.caller = callerConnection
+	for _, queue := range p.unstartedQueues {
+		command := queue.first.command
+		if queue.startOperations(false); errors.Is(command.err, router.ErrOverloaded) {
+			p.refusedBytes += command.argumentBytes + refusalOverhead
+		}
+	}
+	clear(p.unstartedQueues)
+	p.caller, p.hasCorkedRequests, p.unstartedQueues = callerOther, false, p.unstartedQueues[:0]
+	p.server.router.Uncork()
+}
+
 // waitForCapacity blocks until another command fits. It returns false if replies cannot be delivered.
 func (p *pipeline) waitForCapacity() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.waitUntil(func() bool { return p.commandCount < maxPipelineLength && !p.memory.isFull() })
+	p.waitUntil(func() bool {
+		return p.commandCount < maxPipelineLength && (!p.memory.isFull() || p.memory.heldBytes.Load() == int64(p.transactionBytes))
+	})
 	return !p.broken
+}
+
+func (p *pipeline) holdTransactionBytes(byteCount int) {
+	p.transactionBytes += byteCount
+	p.memory.addBytes(byteCount)
 }
 
 // waitForOperations blocks until every earlier command has its outcome.
@@ -94,6 +151,12 @@ func (p *pipeline) waitUntilDrained() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.waitUntil(func() bool { return p.head == nil && len(p.output) == 0 && !p.flushing })
+}
+
+func (p *pipeline) hasCommands() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.head != nil
 }
 
 // addReply adds a command whose reply is known.
@@ -120,86 +183,25 @@ func (p *pipeline) appendCommand(command *command) {
 
 // emitReplies moves the complete replies at the head of the pipeline to the output.
 func (p *pipeline) emitReplies() {
-	byteChange := -len(p.output)
+	byteChange, hasSuccessor := -len(p.output), false
 	for p.head != nil && p.head.pendingKeyCount == 0 {
 		command := p.head
 		p.output = command.preventResend(command.appendReply(p.output), len(p.output))
-		byteChange -= command.heldBytes
+		byteChange, hasSuccessor = byteChange-command.heldBytes, command.precedesExec
 		p.head, command.next = command.next, nil
 		p.commandCount--
 		p.answeredCount.Add(1)
 	}
 	if p.head == nil {
 		p.tail = nil
+	} else {
+		hasSuccessor = p.head.arrivedWithPrevious
 	}
 	p.memory.addBytes(byteChange + len(p.output))
-	if p.head != nil && p.head.arrivedWithPrevious && 0 < len(p.output) && len(p.output) < lingerSize {
+	if hasSuccessor && 0 < len(p.output) && len(p.output) < lingerSize {
 		p.startLinger()
 	} else {
 		p.startFlush()
 	}
 	p.progress.Signal()
-}
-
-func (p *pipeline) startLinger() {
-	if p.lingerTimer == nil {
-		p.lingerTimer = time.AfterFunc(lingerTime, func() {
-			p.mutex.Lock()
-			defer p.mutex.Unlock()
-			p.startFlush()
-		})
-	} else if !p.isLingering {
-		p.lingerTimer.Reset(lingerTime)
-	}
-	p.isLingering = true
-}
-
-func (p *pipeline) setCorked(corked bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.corked = corked
-	p.startFlush()
-}
-
-func (p *pipeline) startFlush() {
-	if p.isLingering {
-		p.isLingering = false
-		p.lingerTimer.Stop()
-	}
-	if len(p.output) > 0 && !p.flushing && !p.corked {
-		p.flushing = true
-		go p.flushOutput()
-	}
-}
-
-func (p *pipeline) flushOutput() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for isFirst := true; len(p.output) > 0 && !p.corked && (isFirst || !p.isLingering); isFirst = false {
-		output := p.output
-		p.output, p.spareOutput = p.spareOutput, nil
-		p.mutex.Unlock()
-		err := p.writeOutput(output)
-		p.mutex.Lock()
-		if err != nil {
-			p.broken = true
-			_ = p.socket.Close()
-		}
-		if cap(output) <= lingerSize {
-			p.spareOutput = output[:0]
-		}
-		p.memory.addBytes(-len(output))
-		p.progress.Signal()
-	}
-	p.flushing = false
-}
-
-func (p *pipeline) writeOutput(output []byte) error {
-	for chunk := range slices.Chunk(output, writeSize) {
-		_ = p.socket.SetWriteDeadline(time.Now().Add(p.server.limits.clientTimeout))
-		if _, err := p.socket.Write(chunk); err != nil {
-			return err
-		}
-	}
-	return nil
 }

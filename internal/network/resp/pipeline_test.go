@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -60,7 +61,7 @@ func TestPipelineEqualsSequentialExecutionUnderRetries(t *testing.T) {
 	}
 	client, model := f.dialServer(), map[string]string{}
 	keyLists := rapid.SliceOfN(rapid.SampledFrom([]string{"a", "b", "c", ""}), 1, 4)
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		var input, expected []byte
 		for index := range rapid.IntRange(1, 80).Draw(t, "commandCount") {
 			name := rapid.SampledFrom([]string{"SET", "GET", "MGET", "DEL", "EXISTS"}).Draw(t, "name")
@@ -86,13 +87,16 @@ func TestStalledKeyDelaysNoOtherKeyAndItsWritesShareRequests(t *testing.T) {
 	f := startFixture(t)
 	f.cluster.SetRoute(0, wire.RouteReconfiguring, 0)
 	client, hotKey := f.dialServer(), f.cluster.FindKey(0)
-	for index := range 100 {
+	client.sendInput("SET %s 0\nGET %s\n", hotKey, f.cluster.FindKey(2))
+	f.cluster.Nodes[2].WaitForRequests(1) // The first SET now has a request of its own.
+	for index := 1; index < 100; index++ {
 		client.sendInput("SET %s %d\n", hotKey, index)
 	}
 	client.sendInput("GET %s\nPUT %[1]s a\nPUT %[1]s b\nGET %s\n", hotKey, f.cluster.FindKey(1))
 	f.cluster.Nodes[1].WaitForRequests(1)
 	f.cluster.SetRoute(0, wire.RouteWritable, 0)
-	for range 100 {
+	client.requireLines(`\+OK`, `\$-1`)
+	for range 99 {
 		client.requireLines(`\+OK`)
 	}
 	client.requireLines(`\$2`, "99", `\*3`, ":0", ":7", ":3", `\*3`, ":0", ":7", ":4", `\$-1`)

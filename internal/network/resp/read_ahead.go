@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
 )
 
@@ -78,15 +79,11 @@ func (s *clientSocket) pollSocket(buffer []byte) (count int, err error) {
 
 // readDescriptor does not block. It returns unix.EAGAIN if there is no input, and io.EOF at its end.
 func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
-	for {
-		switch count, err := unix.Read(int(descriptor), buffer); {
-		case errors.Is(err, unix.EINTR):
-		case count == 0 && len(buffer) > 0:
-			return 0, io.EOF
-		default:
-			return max(count, 0), err
-		}
+	count, err := transport.TransferBytes(unix.SYS_RECVFROM, int(descriptor), buffer)
+	if count == 0 && err == nil && len(buffer) > 0 {
+		return 0, io.EOF
 	}
+	return count, err
 }
 
 // countUnreadBytes returns the input in the kernel's receive buffer, or 0 if the socket is closed.

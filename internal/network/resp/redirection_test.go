@@ -11,7 +11,7 @@ import (
 func TestNoCommandOnARedirectedKeyRunsOnTheOldConnection(t *testing.T) {
 	f := startFixture(t)
 	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
-	client := f.dialWithKeys("ioredis", listOwnedKeys())
+	client := f.dialBeforeMove("ioredis", listOwnedKeys())
 	client.sendInput("SET foo locked\n")
 	client.requireLines("-MOVED 12182 .*")
 	for _, line := range []string{"SET foo locked", "SET foo unlocked", "GET foo", "MGET bar foo", "DEL bar foo"} {
@@ -29,7 +29,7 @@ func TestNoCommandOnARedirectedKeyRunsOnTheOldConnection(t *testing.T) {
 func TestRedirectedCommandReservesEachOfItsKeys(t *testing.T) {
 	f := startFixture(t)
 	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
-	client := f.dialWithKeys("ioredis", listOwnedKeys())
+	client := f.dialBeforeMove("ioredis", listOwnedKeys())
 	client.sendInput("DEL foo bar\n")
 	client.requireLines("-MOVED 12182 .*")
 	client.sendInput("SET bar value\n")
@@ -40,7 +40,7 @@ func TestOnlyIORedisThatReplacesItsConnectionIsRedirected(t *testing.T) {
 	f := startFixture(t)
 	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
 	for version, expected := range map[string]string{`""`: ":0", "5.11.0": ":0", "6.1.9": ":0", "6.10.0": "-MOVED .*", "7.0.0": "-MOVED .*"} {
-		client := f.dialWithKeys("ioredis", listOwnedKeys())
+		client := f.dialBeforeMove("ioredis", listOwnedKeys())
 		client.sendInput("CLIENT SETINFO LIB-VER %s\n", version)
 		client.requireLines(`\+OK`)
 		client.sendInput("EXISTS foo\n")
@@ -52,7 +52,7 @@ func TestOnlyIORedisThatReplacesItsConnectionIsRedirected(t *testing.T) {
 func TestIORedisWithNotificationsIsNotRedirected(t *testing.T) {
 	f := startFixture(t)
 	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
-	client := f.dialWithKeys("ioredis", listOwnedKeys())
+	client := f.dialBeforeMove("ioredis", listOwnedKeys())
 	client.sendInput("HELLO 3\nCLIENT MAINT_NOTIFICATIONS ON moving-endpoint-type internal-ip\n")
 	client.requireLines(append(slices.Repeat([]string{".*"}, 26), `\+OK`)...)
 	client.sendInput("EXISTS foo\n")
@@ -67,7 +67,7 @@ func TestRedirectionHasTheIPv6HostOfTheSlotMap(t *testing.T) {
 	f := startServer(t, cluster, defaultLimits)
 	slotClient := f.newRedisClient()
 	routertest.WaitUntil(t, func() bool { return len(slotClient.ClusterShards(t.Context()).Val()) == 3 })
-	client := f.dialWithKeys("ioredis", listOwnedKeys())
+	client := f.dialBeforeMove("ioredis", listOwnedKeys())
 	client.sendInput("EXISTS foo\n")
 	client.requireLines("-MOVED 12182 ::1:4")
 }

@@ -7,18 +7,17 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/tidwall/redcon"
 
+	kvcommand "github.com/pinecrest-freight/salvor/internal/kv/command"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
-	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 const (
-	defaultScanCount = 10
-	maxPatternSize   = 1 << 10
 	// cursorBits keeps a cursor exact as a JavaScript number, which some clients convert it to.
 	cursorBits = 53
 	// maxCursorCount and maxCursorBytes bound the cursors whose keys a node remembers.
@@ -107,9 +106,11 @@ func handleScan(c *connection, arguments [][]byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The steps of a call's matching are at most the bytes of the largest page.
-	pattern := compileGlob(options.pattern)
-	count := min(options.count, wire.MaxScanLimit/len(pattern.words))
+	pattern, err := kvcommand.CompileGlob(options.pattern)
+	if err != nil {
+		return nil, err
+	}
+	count := pattern.LimitKeyCount(options.count)
 	cursor := server.cursors.decodeCursor(encoded)
 	if encoded == c.lastCursor.encoded {
 		cursor.Key = c.lastCursor.key
@@ -117,9 +118,9 @@ func handleScan(c *connection, arguments [][]byte) ([]byte, error) {
 	c.pipeline.waitForOperations()
 	reservedBytes := count * model.MaxKeySize
 	if !c.pipeline.memory.reserveBytes(reservedBytes) {
-		reservedBytes, count = 0, min(count, defaultScanCount) // COUNT is a hint.
+		reservedBytes, count = 0, min(count, kvcommand.DefaultScanCount) // COUNT is a hint.
 	}
-	result, err := server.router.Scan(server.socketCtx, cursor, count, options.maySkip)
+	result, err := server.router.Scan(server.socketCtx, cursor, router.ScanOptions{Count: count, MaySkip: options.maySkip, Limits: c.limits, Type: options.valueType})
 	c.pipeline.memory.addBytes(-reservedBytes)
 	if err != nil {
 		return nil, err
@@ -127,7 +128,7 @@ func handleScan(c *connection, arguments [][]byte) ([]byte, error) {
 	if int(result.Next.Partition) == server.cluster.Partitions {
 		result.Next = router.Cursor{}
 	}
-	result.Keys = slices.DeleteFunc(result.Keys, func(key []byte) bool { return !pattern.matchKey(key) })
+	result.Keys = slices.DeleteFunc(result.Keys, func(key []byte) bool { return !pattern.MatchKey(key) })
 	next := storedCursor{encoded: server.cursors.encodeCursor(result.Next), key: result.Next.Key}
 	reply := options.formatReply(next.encoded, &result)
 	if !c.pipeline.memory.hasCapacity(int64(len(reply))) {
@@ -139,8 +140,9 @@ func handleScan(c *connection, arguments [][]byte) ([]byte, error) {
 }
 
 type scanOptions struct {
-	pattern []byte
-	count   int
+	pattern   []byte
+	count     int
+	valueType model.ValueType
 	// maySkip adds a third element to the reply: the partitions that the call has skipped.
 	maySkip bool
 }
@@ -164,12 +166,14 @@ func (o *scanOptions) formatReply(cursor uint64, result *router.ScanResult) []by
 }
 
 func parseScanOptions(arguments [][]byte) (options scanOptions, err error) {
-	options = scanOptions{pattern: []byte("*"), count: defaultScanCount}
+	options = scanOptions{pattern: []byte("*"), count: kvcommand.DefaultScanCount}
 	for option := range slices.Chunk(arguments, 2) {
 		switch {
 		case len(option) == 2 && isKeyword(option[0], "MATCH"):
-			if options.pattern = option[1]; len(option[1]) > maxPatternSize {
-				return options, fmt.Errorf("ERR pattern has %d bytes, limit is %d", len(option[1]), maxPatternSize)
+			options.pattern = option[1]
+		case len(option) == 2 && isKeyword(option[0], "TYPE"):
+			if options.valueType = model.ParseValueType(strings.ToLower(string(option[1]))); options.valueType == model.TypeNone {
+				return options, fmt.Errorf("ERR unknown type name '%s'", quoteInput(option[1]))
 			}
 		case len(option) == 2 && isKeyword(option[0], "COUNT"):
 			if options.count, err = strconv.Atoi(string(option[1])); err != nil || options.count < 1 {

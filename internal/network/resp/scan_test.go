@@ -2,13 +2,12 @@ package resp
 
 import (
 	"fmt"
-	"path"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
 
+	kvcommand "github.com/pinecrest-freight/salvor/internal/kv/command"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
@@ -72,7 +71,7 @@ func TestScanSkipsAndNamesUnavailablePartitionsOnlyOnRequest(t *testing.T) {
 func TestScanRefusesInvalidArguments(t *testing.T) {
 	client := startFixture(t).dialServer()
 	for _, arguments := range []string{
-		"x", "-1", fmt.Sprint(6 << (cursorBits - 3)), "0 COUNT 0", "0 COUNT", "0 TYPE string", "0 MATCH " + strings.Repeat("?", maxPatternSize+1),
+		"x", "-1", fmt.Sprint(6 << (cursorBits - 3)), "0 COUNT 0", "0 COUNT", "0 TYPE stream", "0 MATCH " + strings.Repeat("?", kvcommand.MaxPatternSize+1),
 	} {
 		client.sendInput("SCAN %s\n", arguments)
 		client.requireLines("-ERR .*")
@@ -89,34 +88,6 @@ func TestEvictedCursorRestartsItsPartition(t *testing.T) {
 	}
 	require.Len(t, table.keys, maxCursorCount)
 	require.Equal(t, router.Cursor{Partition: 5}, table.decodeCursor(encoded))
-}
-
-func matchGlob(pattern, key []byte) bool { return compileGlob(pattern).matchKey(key) }
-
-func TestGlobAgreesWithPathMatch(t *testing.T) {
-	elements := rapid.SampledFrom([]string{"*", "?", "a", "b", `\*`, "[ab]", "[^a]", "[a-c]", `[\]b]`})
-	rapid.Check(t, func(t *rapid.T) {
-		pattern := strings.Join(rapid.SliceOfN(elements, 0, 5).Draw(t, "pattern"), "")
-		for _, key := range rapid.SliceOfN(rapid.StringMatching(`[abc*\]]{0,6}`), 20, 20).Draw(t, "keys") {
-			expected, err := path.Match(pattern, key)
-			require.NoError(t, err)
-			require.Equal(t, expected, matchGlob([]byte(pattern), []byte(key)), "key %q", key)
-		}
-	})
-}
-
-func FuzzMatchGlob(f *testing.F) {
-	f.Add([]byte(`a*[^b-\]]?\`), []byte("a\xffcd\\"))
-	f.Fuzz(func(t *testing.T, pattern, key []byte) {
-		if matchGlob(pattern, key) {
-			require.True(t, matchGlob(append([]byte("*"), pattern...), append([]byte("prefix"), key...)))
-		}
-		var escaped []byte
-		for _, value := range key {
-			escaped = append(escaped, '\\', value)
-		}
-		require.True(t, matchGlob(escaped, key))
-	})
 }
 
 func TestCursorsAreExactAsFloat64(t *testing.T) {

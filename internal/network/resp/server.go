@@ -1,5 +1,5 @@
-// Package resp serves the Redis protocol on a node. It forwards every command through a router.Router,
-// also for the node's own partitions, so the Go client and RESP share one retry policy.
+// Package resp serves the Redis protocol on a node. Every command passes through a router.Router, so the Go client
+// and RESP share one retry policy. For the node's own partitions that is a function call, and its event loop writes the reply.
 //
 // Each connection has one goroutine that parses commands and adds them to a pipeline. The pipeline runs
 // commands on different keys concurrently, runs those on one key in order, and writes replies in order.
@@ -22,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/discovery"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
@@ -83,11 +84,16 @@ type Server struct {
 	sharedBytes atomic.Int64
 	// sendsReturnedSizeLimits is the argument of SetReturnedSizeLimits.
 	sendsReturnedSizeLimits atomic.Bool
+	// hasTransactions is the argument of SetTransactions.
+	hasTransactions atomic.Bool
 	// readAheadBytes is the size of all inputQueues.
 	readAheadBytes atomic.Int64
 	// lease is the argument of SetLease, or 0.
-	lease      atomic.Int64
-	ownedSlots atomic.Pointer[ownedSlots]
+	lease atomic.Int64
+	// slotRetryDeadlines is indexed by a hash of the client's host, and belongs to paceSlotRequests.
+	slotRetryDeadlines [256]atomic.Int64
+	slotHistory        slotHistory
+	replies            replyQueue
 	// readCtx ends when Close stops reading commands, and socketCtx when it closes the remaining sockets.
 	readCtx, socketCtx        context.Context
 	stopReading, closeSockets context.CancelFunc
@@ -108,19 +114,28 @@ func NewServer(cluster *config.Cluster, endpoint *transport.Endpoint, nodeName s
 func newServer(cluster *config.Cluster, endpoint *transport.Endpoint, nodeName string, limits limits, readClock func() time.Duration) *Server {
 	server := &Server{cluster: cluster, endpoint: endpoint, nodeName: nodeName, limits: limits, readClock: readClock}
 	server.router = router.New(cluster, endpoint, router.Config{
-		Timeout: limits.requestTimeout, MaxPendingRequests: 1 << 17, MaxPendingBytes: int(limits.sharedBytes), YieldsBeforeBatch: true,
+		Timeout: limits.requestTimeout, MaxPendingRequests: 1 << 17, MaxPendingBytes: int(limits.sharedBytes), AfterSuccesses: server.replies.flushPipelines,
 	})
 	server.refusalLimiter = rate.NewLimiter(refusedBytesPerSecond, 2*maxCommandBytes)
 	server.cursors.handleBits = cursorBits - bits.Len(uint(cluster.Partitions-1))
 	server.readCtx, server.stopReading = context.WithCancel(context.Background())
 	server.socketCtx, server.closeSockets = context.WithCancel(context.Background())
 	server.pauses = startPauseDetector(server.readCtx, readClock)
-	server.slotNotifier, server.commandSpecs = startSlotNotifier(server.readCtx, server.router), commandSpecs
+	server.slotNotifier, server.commandSpecs = &slotNotifier{subscribers: make(map[*pipeline]struct{})}, commandSpecs
 	return server
 }
 
 // StartRouting subscribes to routes, so that the first command can be served even if the metadata service is down by then.
 func (s *Server) StartRouting() { s.router.Start() }
+
+// SetTransactions takes whether the cluster has model.TransactionVersion. Without it, each key of MGET, EXISTS and DEL has a request of its own.
+func (s *Server) SetTransactions(isEnabled bool) { s.hasTransactions.Store(isEnabled) }
+
+// SetDirectory is router.Router.SetDirectory.
+func (s *Server) SetDirectory(directory *discovery.Directory) { s.router.SetDirectory(directory) }
+
+// SetLocalNode is router.Router.SetLocalNode.
+func (s *Server) SetLocalNode(node router.LocalNode) { s.router.SetLocalNode(node) }
 
 // Serve accepts connections on a *net.TCPListener. It returns nil once listener is closed, which Close does too.
 func (s *Server) Serve(listener net.Listener) error {

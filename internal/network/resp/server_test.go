@@ -134,7 +134,7 @@ func TestCommandsWithoutKeysOpenNoConnection(t *testing.T) {
 	client.requireLines(`\+PONG`, `\$4`, "aA b", "-ERR AUTH .*", `\+OK`, "-WRONGPASS .*", "-NOPROTO .*", "-ERR unsupported .*")
 	client.sendInput("CONFIG GET save\nSET key value EY 5\nGET\nINFO salvor\nQUIT\nPING\n")
 	client.requireLines("-ERR unknown command 'CONFIG'", "-ERR syntax error", "-ERR wrong number.*",
-		`\$\d+`, "# Salvor", "node:n0", "partition_count:6", "", "", `\+OK`)
+		`\$\d+`, "# Salvor", "node:n0", "partition_count:6", "key_hash:unknown", "", "", `\+OK`)
 	client.requireEOF()
 	require.Zero(t, f.cluster.AcceptedCount.Load())
 }
@@ -143,7 +143,7 @@ func TestHelloChangesOnlyLaterReplies(t *testing.T) {
 	client := startFixture(t).dialServer()
 	client.sendInput("GET missing\nHELLO 3 AUTH default secret SETNAME name\nGET missing\n")
 	client.requireLines(`\$-1`, "%7", `\$6`, "server", `\$6`, "salvor", `\$7`, "version", `\$5`, ".*", `\$5`, "proto", ":3",
-		`\$2`, "id", ":1", `\$4`, "mode", `\$10`, "standalone", `\$4`, "role", `\$6`, "master", `\$7`, "modules", `\*0`, "_")
+		`\$2`, "id", ":1", `\$4`, "mode", `\$7`, "cluster", `\$4`, "role", `\$6`, "master", `\$7`, "modules", `\*0`, "_")
 }
 
 func TestErrorsHaveTheirPrefixes(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 type scope uint8
 
 const (
-	// scopeData needs authentication, database 0 and no transaction.
+	// scopeData needs authentication and database 0. After MULTI it is queued or refused, like the next two.
 	scopeData scope = iota
 	// scopeAnyDatabase also runs after a refused SELECT.
 	scopeAnyDatabase
@@ -44,13 +44,15 @@ type session struct {
 	// passwordDigest is that of the last successful AUTH. passwordPolicy, if not nil, has accepted it.
 	passwordDigest credentials.PasswordDigest
 	passwordPolicy *credentials.Policy
+	limits         *credentials.Limits
 
-	hasRefusedMulti, hasRefusedSelect bool
+	transaction      openTransaction
+	hasRefusedSelect bool
 
 	hasLowerCaseCommand, hasRequestedNotifications bool
 
 	labels clientLabels
-	slots  slotTracker
+	slots  slotRefreshState
 }
 
 func newSession(server *Server) session {
@@ -64,53 +66,12 @@ func (s *session) checkScope(scope scope) error {
 	switch {
 	case !s.authenticated && scope.needsAuthentication():
 		return errNoAuth
-	case s.hasRefusedMulti && scope < scopeTransactionEnd:
+	case s.transaction.phase == multiRefused && scope < scopeTransactionEnd:
 		return errInTransaction
 	case s.hasRefusedSelect && scope == scopeData:
 		return errWrongDatabase
 	}
 	return nil
-}
-
-func handleMulti(*connection, [][]byte) ([]byte, error) {
-	return nil, errors.New("ERR MULTI is not supported: send the pipeline without a transaction")
-}
-
-// adaptMultiRefusal returns the reply to a refused MULTI. go-redis stops reading at an error there, and would take the
-// transaction's other replies for those of later commands. It learns of the refusal from EXEC, or loses its connection.
-func (c *connection) adaptMultiRefusal(refusal []byte) []byte {
-	if c.isGoRedis() && c.authenticated {
-		return redcon.AppendOK(nil)
-	}
-	c.quitting = c.quitting || c.isGoRedis()
-	return refusal
-}
-
-// noteRefusedTransactionEnd lets a client authenticate after a transaction that was refused with NOAUTH.
-func noteRefusedTransactionEnd(c *connection, _ [][]byte) {
-	c.hasRefusedMulti = c.hasRefusedMulti && c.authenticated
-}
-
-func noteRefusedMulti(c *connection, _ [][]byte) {
-	c.hasRefusedMulti = true
-	// Some clients stop reading at this error. They discard the connection only if they see that more replies follow.
-	c.pipeline.setCorked(true)
-}
-
-func handleExec(c *connection, _ [][]byte) ([]byte, error) {
-	if !c.hasRefusedMulti {
-		return nil, errors.New("ERR EXEC without MULTI")
-	}
-	c.hasRefusedMulti = false
-	return nil, errors.New("EXECABORT Transaction discarded: MULTI is not supported, and no command was applied")
-}
-
-func handleDiscard(c *connection, _ [][]byte) ([]byte, error) {
-	if !c.hasRefusedMulti {
-		return nil, errors.New("ERR DISCARD without MULTI")
-	}
-	c.hasRefusedMulti = false
-	return redcon.AppendOK(nil), nil
 }
 
 func handleSelect(c *connection, arguments [][]byte) ([]byte, error) {
@@ -133,6 +94,7 @@ func noteRefusedClient(c *connection, arguments [][]byte) {
 
 func handleReset(c *connection, _ [][]byte) ([]byte, error) {
 	c.server.slotNotifier.removeSubscriber(c.pipeline)
+	c.endTransaction()
 	c.session = newSession(c.server)
 	return redcon.AppendString(nil, "RESET"), nil
 }

@@ -21,18 +21,18 @@ func TestIncident55NothingRunsAfterRefusedMulti(t *testing.T) {
 	client := f.dialServer()
 	client.sendInput("SET source v\n")
 	client.requireLines(`\+OK`)
-	for _, start := range []string{"MULTI", "multi", "MULTI argument"} {
+	for _, start := range []string{"MULTI argument", "multi argument", "MULTI 1 2"} {
 		for end, reply := range map[string]string{"EXEC": "-EXECABORT .*", "DISCARD": `\+OK`, "RESET": `\+RESET`} {
-			client.sendInput("WATCH source\n%s\nSET target v EX 60\nDEL source\n", start)
-			client.requireLines("-ERR unknown command .*", "-ERR .*MULTI.*", "-ERR .*", inTransaction)
+			client.sendInput("WATCH\n%s\nSET target v EX 60\nDEL source\n", start)
+			client.requireLines("-ERR wrong number .*", "-ERR .*MULTI.*", "-ERR .*", inTransaction)
 			client.sendInput("%sMULTI\nEXEC argument\nHELLO 3\nSCAN 0\nPUT target v\n%s\nEXISTS source target\nGET target\n",
 				encodeCommand("SET", "target", strings.Repeat("v", model.MaxValueSize+1)), end)
 			client.requireLines(inTransaction, inTransaction, "-ERR wrong number .*", inTransaction, inTransaction, inTransaction,
 				reply, ":1", `\$-1`)
 		}
 	}
-	client.sendInput("EXEC\nDISCARD\nMULTI\nQUIT\n")
-	client.requireLines("-ERR EXEC without MULTI", "-ERR DISCARD without MULTI", "-ERR MULTI .*", `\+OK`)
+	client.sendInput("EXEC\nDISCARD\nMULTI argument\nQUIT\n")
+	client.requireLines("-ERR EXEC without MULTI", "-ERR DISCARD without MULTI", "-ERR .*MULTI", `\+OK`)
 	client.requireEOF()
 }
 
@@ -46,7 +46,7 @@ func TestIncident55NothingRunsAfterRefusedSelect(t *testing.T) {
 			wrongDatabase, `\+OK`, `\$4`, "kept")
 	}
 	client.sendInput("MULTI\nSELECT 1\nEXEC\nDEL key\nRESET\nGET key\n")
-	client.requireLines("-ERR MULTI .*", inTransaction, "-EXECABORT .*", wrongDatabase, `\+RESET`, `\$4`, "kept")
+	client.requireLines(`\+OK`, "-ERR .* not allowed inside a transaction", "-EXECABORT .*", wrongDatabase, `\+RESET`, `\$4`, "kept")
 }
 
 func TestRefusalsBeforeAuthenticationOutlastIt(t *testing.T) {
@@ -69,7 +69,7 @@ func TestMultiIsRecognizedWithoutMemory(t *testing.T) {
 	c := newConnection(f.server, &memorySocket{input: strings.NewReader("MULTI\r\n")}, f.newEstablishedSocket(), 1)
 	c.pipeline.memory.heldBytes.Store(privateBytes)
 	require.NoError(t, c.serveCommand())
-	require.True(t, c.hasRefusedMulti)
+	require.Equal(t, multiQueuing, c.transaction.phase)
 	c.pipeline.waitUntilDrained()
 }
 
@@ -94,9 +94,9 @@ func TestGoRedisTransactionAndDatabaseAreRefusedWhole(t *testing.T) {
 	require.NoError(t, client.Set(ctx, "source", "kept", 0).Err())
 	_, err := client.TxPipelined(ctx, func(pipeline redis.Pipeliner) error {
 		pipeline.Set(ctx, "target", "v", 0)
-		return pipeline.Del(ctx, "source").Err()
+		return pipeline.Del(ctx, "source", string(f.cluster.FindKey(0)), string(f.cluster.FindKey(1))).Err()
 	})
-	require.ErrorContains(t, err, "MULTI is not supported")
+	require.ErrorContains(t, err, "CROSSSLOT")
 	other := redis.NewClient(&redis.Options{Addr: f.address, DB: 1})
 	defer other.Close()
 	require.Error(t, other.Del(ctx, "source").Err())

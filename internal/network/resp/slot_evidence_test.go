@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,18 +8,18 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
-// CRC-16 is linear, so the slots of consecutive keys are not independent.
+// CRC-16 is linear, and SCAN returns keys in the order of their slots, so a standalone client can stay within one node's slots.
 func TestConsecutiveKeysProveNoClusterClient(t *testing.T) {
-	owners, isProven := assignSlots([]bool{true, true, true, true}), false
-	for node := range 4 {
-		var tracker slotTracker
-		tracker.setOwnedSlots(owners.listRanges(func(block int) bool { return owners[block] == node }), 0)
-		for index := 1070; index < 1100; index++ {
-			tracker.noteSlot(computeSlot(fmt.Appendf(nil, "parcel:%d:lock", index)))
-		}
-		isProven = isProven || tracker.use == slotUseProven
+	f := startFixture(t)
+	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
+	for _, library := range []string{"ioredis", "redis-py"} {
+		client := f.dialWithKeys(library, listOwnedKeys())
+		client.sendInput("EXISTS foo\n")
+		client.requireLines(":0")
 	}
-	knownbug.ExpectSymptom(t, 241, isProven, "a node takes a standalone ioredis client for a cluster client")
+	client := f.dialBeforeMove("redis-py", listOwnedKeys())
+	client.sendInput("EXISTS foo\n")
+	client.requireLines(":0")
 }
 
 // The connection that replaces a redirected one starts without a proof, and outdated slots keep it from giving one.
@@ -32,4 +31,32 @@ func TestConnectionThatStartsWithOutdatedSlotsIsNeverRedirected(t *testing.T) {
 	reply, err := client.reader.ReadString('\n')
 	require.NoError(t, err)
 	require.Equal(t, ":0\r\n", reply, "the node forwards the command, and sends no MOVED")
+}
+
+// isRedirected reports whether a command on the missing key gets MOVED. Any other error fails the test.
+func (c *rawClient) isRedirected(key string) bool {
+	c.sendInput("EXISTS %s\n", key)
+	reply, err := c.reader.ReadString('\n')
+	require.NoError(c.t, err)
+	require.Regexp(c.t, "^(:0|-MOVED )", reply)
+	return reply[0] == '-'
+}
+
+func TestScanningClientIsNotRedirectedDuringAMove(t *testing.T) {
+	f := startFixture(t)
+	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
+	client := f.dialBeforeMove("ioredis", listOwnedKeys())
+	client.sendInput("SCAN 0\n")
+	client.requireLines(`\*2`, `\$1`, "0", `\*0`)
+	require.False(t, client.isRedirected("foo"))
+}
+
+// In each case, the standalone client and the cluster client send the same bytes.
+func TestKeysDoNotAlwaysIdentifyTheClientOfIORedis(t *testing.T) {
+	f := startFixture(t)
+	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
+	knownbug.ExpectSymptom(t, 730, !f.dialWithKeys("ioredis", listOwnedKeys()).isRedirected("foo"),
+		"a cluster client that has lost its connection to the owner of foo gets no MOVED while no slot moves")
+	knownbug.ExpectSymptom(t, 241, f.dialBeforeMove("ioredis", listOwnedKeys()).isRedirected("foo"),
+		"a standalone client gets MOVED after the slot of foo has moved")
 }

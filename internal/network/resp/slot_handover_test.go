@@ -24,19 +24,51 @@ func (c *rawClient) waitForReply(key, prefix string) {
 	})
 }
 
-func TestNodeWithoutSlotsKeepsAClusterClient(t *testing.T) {
+func TestNodeWithoutSlotsLosesItsClusterClients(t *testing.T) {
 	f, keys := startFixture(t), listOwnedKeys()
-	observer := f.newRedisClient()
-	f.waitForSlotOwners(observer, 0, 1, 2)
-	client, redirected := f.dialWithKeys("redis-py", keys), f.dialWithKeys("ioredis", keys)
-	f.cluster.SetRoute(0, wire.RouteWritable, 1)
-	f.cluster.SetRoute(3, wire.RouteWritable, 1)
-	f.waitForSlotOwners(observer, 1, 2)
+	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
+	redirected := f.dialWithKeys("ioredis", keys)
+	standalone, refused := f.dialWithKeys("go-redis", append(listOwnedKeys(), "foo")), f.dialWithKeys("go-redis", keys)
+	f.movePartition(0, 1)
+	f.movePartition(3, 1)
 	redirected.waitForReply(keys[0], "-MOVED")
-	client.sendInput("EXISTS %s\n", keys[0])
-	reply, err := client.reader.ReadString('\n')
-	require.NoError(t, err)
-	knownbug.ExpectSymptom(t, 270, !strings.HasPrefix(reply, "-"), "a node without slots keeps the cluster client of redis-py")
+	refused.sendInput("SET %s value\n", keys[0])
+	refused.requireLines("-READONLY request not applied: .*")
+	refused.requireEOF()
+	standalone.sendInput("EXISTS %s\n", keys[0])
+	standalone.requireLines(":0")
+}
+
+// A single read can be this node's part of a pipeline. After a lost connection, asynchronous redis-py resends commands of the other parts too.
+func TestSlotMoveClosesNoConnectionOfRedisPy(t *testing.T) {
+	f, keys := startFixture(t), listOwnedKeys()
+	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
+	client, redirected := f.dialWithKeys("redis-py", keys), f.dialWithKeys("ioredis", keys)
+	sequential := f.dialServer()
+	sequential.sendInput("CLIENT SETINFO LIB-NAME redis-py\n")
+	sequential.requireLines(`\+OK`)
+	for _, key := range keys {
+		sequential.waitForReply(key, ":0")
+	}
+	f.movePartition(0, 1)
+	f.movePartition(3, 1)
+	redirected.waitForReply(keys[0], "-MOVED")
+	client.sendInput("DEL %s\nSET %[1]s value\n", keys[0])
+	client.requireLines(":0", `\+OK`)
+	knownbug.ExpectSymptom(t, 270, !sequential.isRedirected(keys[1]), "redis-py gets no signal that its slots are outdated")
+}
+
+// go-redis resends a whole pipeline after a lost connection, and its commands can arrive separately.
+func TestPipelineThatHasWrittenKeepsItsConnection(t *testing.T) {
+	f, keys := startFixture(t), listOwnedKeys()
+	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
+	client, redirected := f.dialWithKeys("go-redis", keys), f.dialWithKeys("ioredis", keys)
+	f.movePartition(0, 1)
+	redirected.waitForReply(keys[0], "-MOVED")
+	client.sendInput("SET %s value\nSET %s value\n", f.cluster.FindKey(3), keys[0])
+	client.requireLines(`\+OK`, `\+OK`)
+	client.sendInput("SET %s value\n", keys[0])
+	client.requireLines(`\+OK`)
 }
 
 func TestIsolatedNodeGivesUpItsSlots(t *testing.T) {

@@ -1,21 +1,32 @@
 package resp
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
-	"slices"
+	"math/rand/v2"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/tidwall/redcon"
 	"github.com/zeebo/xxh3"
 
-	"github.com/pinecrest-freight/salvor/internal/network/router"
+	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 )
 
-// slotNotifier sends the RESP3 push SMIGRATED when slots move. Without it, node-redis queues commands for a dead node
-// for 5 s before it asks for the slots again (journal/cluster-clients.md).
+const (
+	// isolationCheckInterval is the period at which a node with subscribers checks for its own isolation, which no route announces.
+	isolationCheckInterval = time.Second
+	// introductionDelay is the time for node-redis to connect to a new owner. Until then it refuses a second push that names that node.
+	introductionDelay = 500 * time.Millisecond
+)
+
+// slotNotifier sends the RESP3 push SMIGRATED when slots move. node-redis applies it, and go-redis can ask for the slots if its
+// connection's node is a source (journal/slots-lead-to-primaries.md).
 type slotNotifier struct {
+	// startOnce starts followSlots at the first subscription.
+	startOnce   sync.Once
 	mutex       sync.Mutex
 	subscribers map[*pipeline]struct{}
 }
@@ -31,6 +42,7 @@ func setSlotNotifications(c *connection, arguments [][]byte) (any, error) {
 	default:
 		c.hasRequestedNotifications = true
 		c.server.router.Start()
+		c.server.slotNotifier.startOnce.Do(func() { go c.server.followSlots(c.server.readTopology(routedConnectivity)) })
 		c.server.slotNotifier.addSubscriber(c.pipeline)
 	}
 	return simpleOK, nil
@@ -49,69 +61,87 @@ func (n *slotNotifier) removeSubscriber(subscriber *pipeline) {
 	delete(n.subscribers, subscriber)
 }
 
-// startSlotNotifier returns a notifier that follows the routes of source until ctx ends.
-func startSlotNotifier(ctx context.Context, source *router.Router) *slotNotifier {
-	n := &slotNotifier{subscribers: make(map[*pipeline]struct{})}
-	go func() {
-		var previous []router.NodeState
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-source.GetServingChanges():
+// followSlots pushes each change after announced, which may be nil, until the server closes.
+func (s *Server) followSlots(announced *topology) {
+	ticker := time.NewTicker(isolationCheckInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.readCtx.Done():
+			return
+		case <-s.router.GetRouteChanges():
+		case <-ticker.C:
+			if announced == nil || announced.isIsolated == s.router.IsIsolated() {
+				continue
 			}
-			current := source.ListNodes()
-			n.pushChanges(append(previous, make([]router.NodeState, len(current)-len(previous))...), current)
-			previous = current
 		}
-	}()
-	return n
+		current := s.waitForTopology(routedConnectivity)
+		if announced != nil && current != nil && current.hasFurtherOwner(announced) && !announced.hasFurtherOwner(current) {
+			s.slotNotifier.pushToSubscribers(appendIntroduction(nil, announced, current))
+			_ = sleep.ForDuration(s.readCtx, introductionDelay)
+			current = s.waitForTopology(routedConnectivity)
+		}
+		if announced != nil && current != nil {
+			s.slotNotifier.pushToSubscribers(appendMigrations(nil, announced, current))
+		}
+		announced = cmp.Or(current, announced)
+		_ = sleep.ForDuration(s.readCtx, failoverPollInterval)
+	}
 }
 
-func (n *slotNotifier) pushChanges(previous, current []router.NodeState) {
+func (n *slotNotifier) pushToSubscribers(pushes []byte) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if len(n.subscribers) == 0 {
-		return
-	}
-	var pushes []byte
-	for index, node := range current {
-		if node.ChangeCount != previous[index].ChangeCount {
-			pushes = appendMigration(pushes, current, index)
-		}
-	}
 	for subscriber := range n.subscribers {
 		subscriber.addPush(pushes)
 	}
 }
 
-// appendMigration appends the push for the node at index changed, which has just begun or ceased to serve. A client
-// gets it from every node and applies the first, so its ID and its slots do not depend on how routes were batched.
-func appendMigration(output []byte, nodes []router.NodeState, changed int) []byte {
-	isLive := make([]bool, len(nodes))
-	for index, node := range nodes {
-		isLive[index] = node.IsServing
+// appendIntroduction appends the move of the first slot of each node that has begun to serve, if that slot was this node's.
+func appendIntroduction(output []byte, previous, current *topology) []byte {
+	hasSlot := make([]bool, len(current.nodes))
+	return current.appendMigration(output, rand.Uint64(), current.self, func(slot int) bool {
+		owner := current.owners[slot]
+		isFirst := !hasSlot[owner]
+		hasSlot[owner] = true
+		return isFirst && !previous.isServing(owner) && previous.owners[slot] == current.self
+	})
+}
+
+// appendMigrations appends this node's pushes for the change from previous to current.
+//
+// A node announces the slots that it loses, unless it has ceased to serve. Every node announces that, under one ID, of which a client
+// applies the first. It names all slots, because node-redis keeps a dead node to which it attributes even one.
+func appendMigrations(output []byte, previous, current *topology) []byte {
+	for index, before := range previous.nodes {
+		if node := current.nodes[index]; before.IsServing && !node.IsServing {
+			output = current.appendMigration(output, xxh3.HashString(fmt.Sprint(index, node.LastChange)), index, includeAll)
+		} else if index == current.self {
+			output = current.appendMigration(output, rand.Uint64(), index, func(slot int) bool {
+				return previous.owners[slot] == index && current.owners[slot] != index
+			})
+		}
 	}
-	after := assignSlots(isLive)
-	isLive[changed] = !isLive[changed]
-	before := assignSlots(isLive)
-	if before == nil || after == nil {
+	return output
+}
+
+// appendMigration appends the push of the slots that includes accepts from the node source to their owners, if there are any.
+func (t *topology) appendMigration(output []byte, id uint64, source int, includes func(slot int) bool) []byte {
+	rangesByOwner := make([][]string, len(t.nodes))
+	for _, slots := range t.owners.listRanges(includes) {
+		rangesByOwner[slots.owner] = append(rangesByOwner[slots.owner], fmt.Sprintf("%d-%d", slots.first, slots.last))
+	}
+	var moves []any
+	for owner, ranges := range rangesByOwner {
+		if len(ranges) > 0 {
+			moves = append(moves, []any{t.nodes[source].ClientAddress, t.nodes[owner].ClientAddress, strings.Join(ranges, ",")})
+		}
+	}
+	if len(moves) == 0 {
 		return output
 	}
-	var sources []int
-	var moves []any
-	for block, source := range before {
-		if source == after[block] || slices.Contains(sources, source) {
-			continue
-		}
-		sources = append(sources, source)
-		for _, slots := range after.listRanges(func(block int) bool { return before[block] == source && after[block] != source }) {
-			moves = append(moves, []any{nodes[source].ClientAddress, nodes[slots.owner].ClientAddress, fmt.Sprintf("%d-%d", slots.first, slots.last)})
-		}
-	}
 	// JavaScript numbers have 53 bits.
-	id := int(xxh3.HashString(fmt.Sprint(changed, nodes[changed].IsServing, nodes[changed].LastChange)) >> 12)
-	return appendElements(append(output, ">3\r\n"...), []any{redcon.SimpleString("SMIGRATED"), id, moves}, 3)
+	return appendElements(append(output, ">3\r\n"...), []any{redcon.SimpleString("SMIGRATED"), int(id >> 12), moves}, 3)
 }
 
 // addPush queues push between two replies. A client that does not read its replies gets none.

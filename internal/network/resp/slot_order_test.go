@@ -18,7 +18,7 @@ func TestSlowPipelineKeepsItsOrderWhileItsNodeLosesAndRegainsSlots(t *testing.T)
 			client := f.dialWithKeys(library, listOwnedKeys())
 			sendWrite := func(value string, owners ...model.NodeID) {
 				f.waitForSlotOwners(observer, owners...)
-				time.Sleep(max(slotCheckInterval, ownedSlotsLifetime)) // The cached slots expire.
+				time.Sleep(max(quietPeriod, slotMovesLifetime)) // The cached slots expire.
 				client.sendInput("SET foo %s\n", value)
 			}
 			f.cluster.SetRoute(0, wire.RouteWritable, 1)

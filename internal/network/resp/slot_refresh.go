@@ -1,106 +1,122 @@
 package resp
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"net"
-	"slices"
+	"strings"
 	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 )
 
-// ioredis forgets a node whose connection closes, sends its keys to random others, and asks for the slots again only
-// after MOVED. Without one, a rolling restart would leave it with a single node (journal/cluster-clients.md). Its
-// standalone client, for which MOVED is an error, can send the same commands, so only the keys tell the two apart.
+// By default, the cluster clients of go-redis, ioredis and redis-py act on no notification. Their standalone clients send the same
+// handshake, so only a slotTracker tells the two apart (journal/slots-lead-to-primaries.md).
+//
+// redis-py asks for the slots again after a lost connection, and go-redis after READONLY. Their standalone clients just retry.
+// ioredis would resend a lost command 100 ms later, after newer ones, so it gets MOVED. Asynchronous redis-py would resend
+// commands that other nodes have answered, so only an isolated node disconnects it (journal/disconnection-repeats-pipeline.md).
 //
 // Invariant: after MOVED, no command on one of its keys runs on that connection. ioredis resends the redirected command
 // on a new connection, so such a command would overtake it. A second MOVED would be no safer: new commands overtake its resend.
 
-var errRedirectedKey = errors.New(
-	"TRYAGAIN: request not applied: an earlier command on the key got MOVED, and only a new connection may use the key")
-
-const (
-	// requiredEvidenceBits bounds the probability of mistaking a standalone client, for each change of the slots, to 2^-40.
-	requiredEvidenceBits = 40
-	// maxOwnedShare is the share of the slots above which a node collects no evidence.
-	maxOwnedShare = 0.75
-	// slotCheckInterval separates a connection's readings of its node's slots.
-	slotCheckInterval = time.Second
+var (
+	errRedirectedKey = errors.New(
+		"TRYAGAIN: request not applied: an earlier command on the key got MOVED, and only a new connection may use the key")
+	errOutdatedSlots = errors.New("READONLY request not applied: the key's slot has moved to another node")
+	// errDisconnection ends a connection without a reply.
+	errDisconnection = errors.New("the client routes by outdated slots")
 )
 
-// slotUse is what a connection's keys have shown.
-type slotUse uint8
+// maxPipelineGap is the time after a write from which a command is taken to belong to another pipeline.
+const maxPipelineGap = 5 * time.Second
 
-const (
-	// slotUseUnknown: every key since the node's slots last changed was in them.
-	slotUseUnknown slotUse = iota
-	// slotUseIgnored: one was not. The next change of the slots restores slotUseUnknown.
-	slotUseIgnored
-	// slotUseProven is final.
-	slotUseProven
-)
+// slotRetryDelay is about the time from a crash to the change of the routes.
+const slotRetryDelay = 200 * time.Millisecond
 
-// slotTracker follows the keys of one connection.
-type slotTracker struct {
-	use slotUse
-	// owned is the node's slots, until nextCheckAt.
-	owned       []slotRange
-	nextCheckAt time.Duration
+// paceSlotRequests delays a host that repeats its request for the slots. After a crash, redis-py uses up its three retries
+// without a pause.
+func (c *connection) paceSlotRequests() {
+	if !c.isRedisPy() {
+		return
+	}
+	host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
+	deadline := &c.server.slotRetryDeadlines[uint8(xxh3.HashString(host))]
+	if int64(c.server.readClock()) < deadline.Load() {
+		_ = sleep.ForDuration(c.server.readCtx, slotRetryDelay)
+	}
+	deadline.Store(int64(c.server.readClock() + slotRetryDelay))
+}
+
+// slotRefreshState belongs to one connection.
+type slotRefreshState struct {
+	tracker slotTracker
 	// redirectedKeys holds the keys of the connection's only command that got MOVED, or is nil.
 	redirectedKeys map[string]bool
-	// seenSlots holds the distinct slots of slotUseUnknown.
-	seenSlots []int
+	// hasPipelined means that a command has arrived before the reply to the previous one.
+	hasPipelined bool
+	// hasScanned means that the keys may come from SCAN, which returns them in the order of their slots.
+	hasScanned bool
+	// writeGapEndsAt is maxPipelineGap after the last write.
+	writeGapEndsAt time.Duration
 }
 
-func (t *slotTracker) setOwnedSlots(owned []slotRange, now time.Duration) {
-	if t.use != slotUseProven && !slices.Equal(owned, t.owned) {
-		t.use, t.seenSlots = slotUseUnknown, nil
-	}
-	t.owned, t.nextCheckAt = owned, now+slotCheckInterval
-}
-
-// noteSlot reports whether the client routes by slots that are out of date.
-func (t *slotTracker) noteSlot(slot int) (isOutdated bool) {
-	isOwned, ownedShare := false, 0.0
-	for _, slots := range t.owned {
-		isOwned, ownedShare = isOwned || slots.first <= slot && slot <= slots.last, ownedShare+float64(slots.last-slots.first+1)/slotCount
-	}
-	switch {
-	case t.use == slotUseProven:
-		return !isOwned
-	case !isOwned:
-		t.use, t.seenSlots = slotUseIgnored, nil
-	case t.use == slotUseUnknown && ownedShare <= maxOwnedShare && !slices.Contains(t.seenSlots, slot):
-		if t.seenSlots = append(t.seenSlots, slot); -math.Log2(ownedShare)*float64(len(t.seenSlots)) >= requiredEvidenceBits {
-			t.use, t.seenSlots = slotUseProven, nil
-		}
-	}
-	return false
-}
-
-// checkSlot returns the redirection, to this same node, that makes ioredis ask for the slots, errRedirectedKey, or nil.
+// checkSlot returns the error that makes a cluster client ask for the slots, errRedirectedKey, or nil.
 func (c *connection) checkSlot(command *command) error {
-	if command.spec.handle != nil || !c.isIORedis() {
+	if command.spec.shared == nil || command.spec.shared.KeyCount == 0 {
+		c.slots.hasScanned = c.slots.hasScanned || command.spec.name == "SCAN"
 		return nil
 	}
+	isInTransaction := c.transaction.phase != multiNone || c.transaction.Watches != nil
+	switch isAlone := !command.arrivedWithPrevious && c.parser.reader.Buffered() == 0 && !isInTransaction; {
+	case c.isIORedis() && !c.hasRequestedNotifications: // Only the standalone client asks for those.
+		return c.checkRedirection(command, isAlone)
+	case c.isRedisPy() && c.needsNewConnection(command, isAlone) && c.slots.tracker.moves.isIsolated && !c.slots.hasPipelined:
+		return errDisconnection
+	case strings.HasPrefix(c.labels.libraryName, "go-redis") && c.needsNewConnection(command, isAlone) && isAlone: // A pipeline would only be resent.
+		c.quitting, command.resendRule = true, resendsSafely
+		return errOutdatedSlots
+	}
+	return nil
+}
+
+func (c *connection) noteFirstKey(command *command) (slot int, finding slotFinding) {
+	slot = model.ComputeSlot(command.arguments[0])
+	return slot, c.slots.tracker.noteSlot(slot, c.server.getSlotMoves(command.arrivalTime), command.arrivalTime)
+}
+
+// needsNewConnection reports whether the slot of command has left this node. It is false within a pipeline that may have written,
+// since the library would send all of that again.
+func (c *connection) needsNewConnection(command *command, isAlone bool) bool {
+	state := &c.slots
+	state.hasPipelined = state.hasPipelined || !isAlone || c.pipeline.hasCommands()
+	mayRepeatWrite := state.hasPipelined && command.arrivalTime < state.writeGapEndsAt
+	if command.spec.operation.IsWrite() {
+		state.writeGapEndsAt = command.arrivalTime + maxPipelineGap
+	}
+	_, finding := c.noteFirstKey(command)
+	return finding == slotLost && (!mayRepeatWrite || state.tracker.moves.isIsolated)
+}
+
+// checkRedirection redirects to this same node. A redirection inside a pipeline would make its later commands on the key fail.
+func (c *connection) checkRedirection(command *command, isAlone bool) error {
 	if redirected := c.slots.redirectedKeys; redirected != nil {
-		if slices.ContainsFunc(command.getKeys(), func(key []byte) bool { return redirected[string(key)] }) {
-			return errRedirectedKey
+		for _, key := range command.iterateKeys() {
+			if redirected[string(key)] {
+				return errRedirectedKey
+			}
 		}
 		return nil
 	}
-	if command.arrivalTime >= c.slots.nextCheckAt {
-		c.slots.setOwnedSlots(c.server.listOwnedSlots(command.arrivalTime), command.arrivalTime)
-	}
-	// A redirection inside a pipeline would make its later commands on the key fail.
-	isAlone := !command.arrivedWithPrevious && c.parser.reader.Buffered() == 0
-	slot := computeSlot(command.arguments[0])
-	if !c.slots.noteSlot(slot) || !isAlone || !c.reconnectsAfterRedirection() {
+	slot, finding := c.noteFirstKey(command)
+	if finding == slotUnremarkable || c.slots.hasScanned && !c.slots.tracker.moves.isIsolated || !isAlone || !c.reconnectsAfterRedirection() {
 		return nil
 	}
 	c.slots.redirectedKeys = make(map[string]bool)
-	for _, key := range command.getKeys() {
+	for _, key := range command.iterateKeys() {
 		c.slots.redirectedKeys[string(key)] = true
 	}
 	// An IPv6 host has no brackets, as in CLUSTER SLOTS. Otherwise ioredis takes it for another node, and keeps this connection.
@@ -108,27 +124,9 @@ func (c *connection) checkSlot(command *command) error {
 	return fmt.Errorf("MOVED %d %s:%s", slot, host, port)
 }
 
-// reconnectsAfterRedirection reports whether an ioredis connection may be that of a cluster client of version 6.2 or later, which
-// replaces it after a MOVED to the same node. Only the standalone client asks for notifications.
+// reconnectsAfterRedirection reports whether ioredis has version 6.2 or later, which replaces a connection after a MOVED to the same node.
 func (s *session) reconnectsAfterRedirection() bool {
 	var major, minor int
 	_, _ = fmt.Sscanf(s.labels.libraryVersion, "%d.%d", &major, &minor)
-	return !s.hasRequestedNotifications && (major > 6 || major == 6 && minor >= 2)
-}
-
-// computeSlot is CRC-16/XMODEM of key, or of its hash tag: the text in its first pair of braces, unless that is empty.
-func computeSlot(key []byte) int {
-	if _, rest, hasOpening := bytes.Cut(key, []byte("{")); hasOpening {
-		if length := bytes.IndexByte(rest, '}'); length > 0 {
-			key = rest[:length]
-		}
-	}
-	var checksum uint16
-	for _, character := range key {
-		checksum ^= uint16(character) << 8
-		for range 8 {
-			checksum = checksum<<1 ^ checksum>>15*0x1021
-		}
-	}
-	return int(checksum) % slotCount
+	return major > 6 || major == 6 && minor >= 2
 }

@@ -2,34 +2,33 @@ package resp
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/router"
 )
 
-const (
-	slotCount = 16384
-	// blocksPerNode is the number of nodes that can share the slots of one that is down.
-	blocksPerNode = 8
-)
+// blocksPerNode is the number of nodes that can share the spread slots of one that is down.
+const blocksPerNode = 8
 
-// slotMap divides the slots evenly into blocks, and holds the index of the node that owns each. It only spreads
-// clients over the nodes: a slot has no relation to a partition, and any node accepts any key.
+// slotMap holds the index of the node that owns each slot. An owner is only the best choice: any node accepts any key.
 type slotMap []int
 
 // slotRange is the slots from first to last, both included, and the index of their node.
 type slotRange struct{ first, last, owner int }
 
-// assignSlots gives each node an equal range of blocks, and those of a node that is not live to others by rendezvous
-// hashing. So a block moves only from or to a node that changes. It returns nil if no node is live.
-func assignSlots(isLive []bool) slotMap {
-	if !slices.Contains(isLive, true) {
-		return nil
-	}
-	owners := make(slotMap, min(slotCount, len(isLive)*blocksPerNode))
-	for block := range owners {
-		if owners[block] = block * len(isLive) / len(owners); !isLive[owners[block]] {
-			owners[block] = selectSubstitute(block, isLive)
+// spreadSlots gives each node an equal range of blocks of slots, and those of a node that is not live to others by rendezvous
+// hashing. So a block moves only from or to a node that changes. At least one node must be live.
+func spreadSlots(isLive []bool) slotMap {
+	owners, blockCount := make(slotMap, 0, model.SlotCount), min(model.SlotCount, len(isLive)*blocksPerNode)
+	for block := range blockCount {
+		owner := block * len(isLive) / blockCount
+		if !isLive[owner] {
+			owner = selectSubstitute(block, isLive)
+		}
+		for len(owners) < (block+1)*model.SlotCount/blockCount {
+			owners = append(owners, owner)
 		}
 	}
 	return owners
@@ -47,16 +46,41 @@ func selectSubstitute(block int, isLive []bool) (selected int) {
 	return selected
 }
 
-// listRanges returns the slots of the blocks that includes accepts, in order, and joins neighbours of one owner.
-func (m slotMap) listRanges(includes func(block int) bool) (ranges []slotRange) {
-	for block, owner := range m {
-		next := slotRange{block * slotCount / len(m), (block+1)*slotCount/len(m) - 1, owner}
+// assignToServers gives each slot to the live node that serves the most of it, if there is one. servers is a result of
+// router.Router.ListNodes. It reports whether a partition awaits a new server.
+func (m slotMap) assignToServers(keyMap model.KeyMap, servers []int, isLive []bool) (isFailingOver bool) {
+	shares := make([]struct{ slot, pointCount int }, len(isLive))
+	for slot := range m {
+		maxPointCount := 0
+		for partition, pointCount := range keyMap.ListSlotShares(slot) {
+			server := servers[partition]
+			if server < 0 || !isLive[server] {
+				isFailingOver = isFailingOver || server != router.ServerNone
+				continue
+			}
+			share := &shares[server]
+			if share.slot != slot {
+				share.slot, share.pointCount = slot, 0
+			}
+			if share.pointCount += pointCount; share.pointCount > maxPointCount {
+				m[slot], maxPointCount = server, share.pointCount
+			}
+		}
+	}
+	return isFailingOver
+}
+
+func includeAll(int) bool { return true }
+
+// listRanges returns the slots that includes accepts, in order, and joins neighbours of one owner.
+func (m slotMap) listRanges(includes func(slot int) bool) (ranges []slotRange) {
+	for slot, owner := range m {
 		switch last := len(ranges) - 1; {
-		case !includes(block):
-		case last >= 0 && ranges[last].owner == owner && ranges[last].last+1 == next.first:
-			ranges[last].last = next.last
+		case !includes(slot):
+		case last >= 0 && ranges[last].owner == owner && ranges[last].last+1 == slot:
+			ranges[last].last = slot
 		default:
-			ranges = append(ranges, next)
+			ranges = append(ranges, slotRange{slot, slot, owner})
 		}
 	}
 	return ranges

@@ -25,7 +25,7 @@ func TestGoRedisWorksWithDefaultOptions(t *testing.T) {
 	require.EqualValues(t, 1, client.Del(ctx, "empty", "missing", "empty").Val())
 	receipt, err := client.Do(ctx, "PUT", "key", "value").Int64Slice()
 	require.NoError(t, err)
-	require.Equal(t, []int64{int64(model.PartitionForKey([]byte("key"), 6)), routertest.Ballot, 6}, receipt)
+	require.Equal(t, []int64{int64(model.KeyMap{Hash: model.KeyHashSlot, PartitionCount: 6}.FindPartition([]byte("key"))), routertest.Ballot, 6}, receipt)
 	require.ErrorContains(t, client.Set(ctx, "key", make([]byte, 8<<20), 0).Err(), "limit is 1048576")
 	require.Contains(t, client.Info(ctx).Val(), "redis_version:")
 }

@@ -92,7 +92,7 @@ func (a *Attempts) withdrawAttempt() { a.current = model.Deadline{} }
 // HandleRefusal takes the response to the newest attempt, whose status is not wire.StatusOK. The refusal of a retry
 // says nothing about the earlier attempts, unless it has a finding.
 func (a *Attempts) HandleRefusal(response *wire.Response) {
-	if response.Status == wire.StatusUnknown || response.Status > wire.StatusInvalid {
+	if response.Status == wire.StatusUnknown || response.Status > wire.StatusForbidden {
 		return
 	}
 	a.withdrawAttempt()

@@ -13,6 +13,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -38,7 +39,7 @@ func captureRequests(node *routertest.Node, response *wire.Response) <-chan wire
 }
 
 func TestDeadlineHasPassedOnTheSlowestNodeClockAtExpiry(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		drawDuration := func(name string) time.Duration { return time.Duration(rapid.Int64Range(0, 20e9).Draw(t, name)) }
 		offset := drawDuration("offset")
 		readNodeClock := func(now time.Duration) time.Duration { return offset + now - now*model.MaxClockDriftPercent/100 }

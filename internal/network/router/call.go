@@ -21,27 +21,32 @@ type Request struct {
 	// Deadline, unless it is zero, replaces Timeout by a reading of clock.Now. A pause before Submit cannot extend it.
 	Deadline time.Duration
 
+	// IsCorked lets the request wait for Router.Uncork, so that it shares a message with its successors.
+	IsCorked bool
+
 	// Observer and Gate may be nil.
 	Observer Observer
 	Gate     Gate
 
-	// scanPartition and scanLimit belong to wire.OperationScan.
-	scanPartition model.PartitionID
-	scanLimit     int
+	// Partition belongs to an operation without a key, and scanLimit to wire.OperationScan.
+	Partition model.PartitionID
+	scanLimit int
 }
 
 // CheckSizes refuses a key or value above its limit.
-func CheckSizes(key, value []byte) error {
+func CheckSizes(operation wire.Operation, key, value []byte) error {
 	switch {
 	case len(key) > model.MaxKeySize:
 		return fmt.Errorf("%w: key has %d bytes, limit is %d", ErrInvalid, len(key), model.MaxKeySize)
-	case len(value) > model.MaxValueSize:
+	case operation.HasTransaction() && len(value) > model.MaxTransactionSize:
+		return fmt.Errorf("%w: transaction has %d bytes, limit is %d", ErrInvalid, len(value), model.MaxTransactionSize)
+	case !operation.HasTransaction() && len(value) > model.MaxValueSize:
 		return fmt.Errorf("%w: value has %d bytes, limit is %d", ErrInvalid, len(value), model.MaxValueSize)
 	}
 	return nil
 }
 
-// Callback receives either a response with wire.StatusOK or an error. It must not block. response.Value
+// Callback receives either a response with wire.StatusOK or an error. It must not block, or keep response. response.Value
 // shares a buffer with other responses, so a callback copies it to keep or change it.
 type Callback func(response *wire.Response, err error)
 
@@ -85,6 +90,12 @@ type Call struct {
 }
 
 func (c *Call) isWrite() bool { return c.request.Operation.IsWrite() }
+
+func (c *Call) hasKey() bool { return c.request.Operation.HasKey() }
+
+func (c *Call) scansCollections() bool {
+	return c.request.Operation == wire.OperationScan && len(c.request.Value) > 0 && model.ValueType(c.request.Value[0]).IsCollection()
+}
 
 func (c *Call) getSize() int { return c.request.GetSize() }
 

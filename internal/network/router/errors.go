@@ -4,18 +4,22 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/pinecrest-freight/salvor/internal/kv/command"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // Error classes. Every error of a Router matches exactly one, and its text begins with the RESP prefix.
 var (
-	ErrUnavailable = errors.New("UNAVAILABLE no proven replica")
-	ErrReadOnly    = errors.New("READONLY write not applied")
-	ErrTryAgain    = errors.New("TRYAGAIN request not applied")
-	ErrDamaged     = errors.New("DAMAGED no copy can supply a block")
-	ErrUnknown     = errors.New("UNKNOWN the write may have been applied")
-	ErrInvalid     = errors.New("ERR invalid request")
+	ErrUnavailable    = errors.New("UNAVAILABLE no proven replica")
+	ErrReadOnly       = errors.New("READONLY write not applied")
+	ErrTryAgain       = errors.New("TRYAGAIN request not applied")
+	ErrDamaged        = errors.New("DAMAGED no copy can supply a block")
+	ErrUnknown        = errors.New("UNKNOWN the write may have been applied")
+	ErrInvalid        = errors.New("ERR invalid request")
+	ErrForbidden      = errors.New("NOPERM request not applied")
+	ErrWrongType      = command.ErrWrongType
+	ErrCrossPartition = errors.New("CROSSSLOT keys of several partitions")
 )
 
 // Causes that accompany a class.
@@ -75,6 +79,8 @@ func classifyStatus(status wire.Status) error {
 		return ErrDamaged
 	case wire.StatusInvalid:
 		return ErrInvalid
+	case wire.StatusForbidden:
+		return ErrForbidden
 	default:
 		return ErrTryAgain
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"runtime"
 	"sync"
 	"time"
 
@@ -21,11 +20,7 @@ const (
 	// to another node when the write blocks.
 	maxBatchBytes    = 256 << 10
 	maxBatchRequests = 1024
-	// A write waits lingerTime for others while lingerFactor times as many calls are in flight as are queued. By
-	// Little's law that adds little to its latency, and it enlarges every message that it causes.
-	lingerFactor = 32
-	lingerTime   = 500 * time.Microsecond
-	// For burstDuration after one update has reopened burstPartitionCount partitions, it waits burstLingerTime. Their
+	// For burstDuration after one update has reopened burstPartitionCount partitions, a write waits burstLingerTime for others. Their
 	// callers all retry then, and single writes would cost the nodes three messages each.
 	burstPartitionCount            = 1024
 	burstDuration, burstLingerTime = 200 * time.Millisecond, 25 * time.Millisecond
@@ -38,6 +33,7 @@ var batchPool = sync.Pool{New: func() any { return new(wire.RequestBatch) }}
 // nodeLink sends the calls of one node. Router.mutex guards it and its connections.
 type nodeLink struct {
 	router  *Router
+	node    model.NodeID
 	name    string
 	address string
 	run     model.RunID
@@ -50,8 +46,8 @@ type nodeLink struct {
 	window       window
 	// lateUntil is latePeriod after the last write that reached the node after its deadline.
 	lateUntil time.Duration
-	// flushing is true while a goroutine runs flushQueue, which is whenever hasBatch is true.
-	flushing bool
+	// flushing is true while a goroutine runs flushQueue. It or isCorked is true whenever hasBatch is.
+	flushing, isCorked bool
 	// connection is nil until a queued call needs one.
 	connection *connection
 	// dialStartedAt is the start of the running dial, or 0.
@@ -66,14 +62,17 @@ type nodeLink struct {
 	serving  servingState
 }
 
-// connection is one TCP connection of a nodeLink.
+// connection is one connection of a nodeLink. It has either socket or sendLocally.
 type connection struct {
+	sendLocally   func(*wire.RequestBatch)
 	socket        net.Conn
 	inFlight      map[uint64]*Call
 	inFlightBytes int
 	clock         ClockBound
 	// acceptsTimeout is set if the node's program supports model.WriteTimeoutVersion.
 	acceptsTimeout bool
+	// hasOnlyStrings is set if that program predates model.TransactionVersion. It then ignores the type that a scan selects.
+	hasOnlyStrings bool
 	// responseDue is when the first batch after the last response should have been answered, or 0.
 	responseDue time.Duration
 	// awaitsReading is true from an empty batch until the next response. Writes wait meanwhile.
@@ -99,7 +98,7 @@ func (c *connection) getTransferTime() time.Duration {
 // kernel repeats a SYN only after seconds.
 func (l *nodeLink) setAddress(node wire.NodeAddress) {
 	hasChanged := l.address != node.Address || l.run != node.Run
-	if hasChanged && l.connection != nil {
+	if hasChanged && l.connection != nil && !l.connection.isLocal() {
 		_ = l.connection.socket.Close()
 	}
 	if hasChanged && l.cancelDial != nil {
@@ -126,7 +125,6 @@ func (l *nodeLink) enqueueCall(call *Call, now time.Duration) {
 	if l.callCount == 1 {
 		l.progressTime, l.window = now, window{}
 	}
-	l.startFlush()
 }
 
 func (l *nodeLink) getInFlightCount() int {
@@ -155,18 +153,19 @@ func (l *nodeLink) startFlush() {
 
 // flushQueue dials and writes until no call can be sent. Calls that arrive during a write form the next batch.
 func (l *nodeLink) flushQueue() {
-	if l.router.config.YieldsBeforeBatch {
-		runtime.Gosched()
-	}
 	l.router.mutex.Lock()
 	defer l.router.unlockAndNotify()
 	for hasLingered := false; l.hasBatch(); {
-		switch delay := l.getLingerTime(); {
+		switch {
+		case l.connection.isLocal():
+			l.sendLocalBatch(clock.Now())
+		case l.connection == nil && l.isLocal() && l.router.localNode != nil:
+			l.connectLocally()
 		case l.connection == nil:
 			l.dialNode()
-		case !hasLingered && delay > 0:
+		case !hasLingered && l.isInBurst():
 			l.router.unlockAndNotify()
-			time.Sleep(delay)
+			time.Sleep(burstLingerTime)
 			l.router.mutex.Lock()
 			hasLingered = true
 		default:
@@ -177,18 +176,10 @@ func (l *nodeLink) flushQueue() {
 	l.flushing = false
 }
 
-// getLingerTime returns how long the next batch waits for further calls. It requires hasBatch.
-func (l *nodeLink) getLingerTime() time.Duration {
-	switch inFlightCount := l.getInFlightCount(); {
-	case l.refusals.isDue || !l.queue.head.call.isWrite():
-		return 0
-	case l.router.lastSubmitTime < l.router.burstEndsAt && l.callCount-inFlightCount < minWindowSize:
-		return burstLingerTime
-	case (l.callCount-inFlightCount)*lingerFactor < inFlightCount:
-		return lingerTime
-	default:
-		return 0
-	}
+// isInBurst reports whether the next batch waits for further calls. It requires hasBatch.
+func (l *nodeLink) isInBurst() bool {
+	return !l.refusals.isDue && l.queue.head.call.isWrite() &&
+		l.router.lastSubmitTime < l.router.burstEndsAt && l.callCount-l.getInFlightCount() < minWindowSize
 }
 
 // dialNode dials until it succeeds or the queue is empty. It releases the mutex meanwhile.
@@ -207,7 +198,10 @@ func (l *nodeLink) dialNode() {
 		router.mutex.Lock()
 		l.dialErr, l.dialStartedAt, l.cancelDial = err, 0, nil
 		if err == nil {
-			l.connection = &connection{socket: socket, inFlight: make(map[uint64]*Call), acceptsTimeout: nodeSoftware.Max >= model.WriteTimeoutVersion}
+			l.connection = &connection{
+				socket: socket, inFlight: make(map[uint64]*Call),
+				acceptsTimeout: nodeSoftware.Max >= model.WriteTimeoutVersion, hasOnlyStrings: nodeSoftware.Max < model.TransactionVersion,
+			}
 			l.serving.failingSince = 0
 			go l.receiveResponses(l.connection)
 			return
@@ -275,15 +269,19 @@ func (r *Router) startAttempt(call *Call, connection *connection, now time.Durat
 	}
 }
 
-// writeBatch sends one batch. An empty one asks for the node's clock. It releases the mutex during the write.
+// prepareBatch fills the batch that is about to be sent. An empty one asks for the node's clock.
+func (l *nodeLink) prepareBatch(connection *connection, batch *wire.RequestBatch, now time.Duration) {
+	l.fillBatch(connection, batch, now)
+	batch.Refusals = l.refusals.takeIfDue()
+	connection.responseDue = cmp.Or(connection.responseDue, now+stallTimeout+connection.getTransferTime())
+	connection.awaitsReading = connection.awaitsReading || len(batch.Requests) == 0
+}
+
+// writeBatch sends one batch. It releases the mutex during the write.
 func (l *nodeLink) writeBatch(connection *connection) {
 	router := l.router
 	batch := batchPool.Get().(*wire.RequestBatch)
-	sendTime := clock.Now()
-	l.fillBatch(connection, batch, sendTime)
-	batch.Refusals = l.refusals.takeIfDue()
-	connection.responseDue = cmp.Or(connection.responseDue, sendTime+stallTimeout+connection.getTransferTime())
-	connection.awaitsReading = connection.awaitsReading || len(batch.Requests) == 0
+	l.prepareBatch(connection, batch, clock.Now())
 	connection.writing = true
 	router.unlockAndNotify()
 	err := transport.WriteMessage(connection.socket, batch)
@@ -360,6 +358,9 @@ func (l *nodeLink) handleResponses(connection *connection, batch *wire.ResponseB
 		switch call := connection.inFlight[response.ID]; {
 		case call == nil: // The call has ended, or has moved to another node.
 		case response.Status == wire.StatusOK:
+			if connection.hasOnlyStrings && call.scansCollections() {
+				response.Keys = nil
+			}
 			l.window.noteSuccess(call.getSize())
 			router.isolation.succeededAt = now
 			router.removeCall(call)
@@ -374,10 +375,14 @@ func (l *nodeLink) handleResponses(connection *connection, batch *wire.ResponseB
 			router.handleRefusal(call, response, now)
 		}
 	}
+	router.successCounts.addSuccesses(l.isLocal(), len(successes))
 	l.startFlush()
 	router.unlockAndNotify()
 	for _, success := range successes {
 		success.callback(success.response, nil)
+	}
+	if router.config.AfterSuccesses != nil {
+		router.config.AfterSuccesses()
 	}
 }
 
@@ -389,6 +394,9 @@ func (r *Router) handleRefusal(call *Call, response *wire.Response, now time.Dur
 		route.ballot = max(route.ballot, response.Ballot) // The route lags, or the metadata service is out of reach.
 	}
 	class, cause := classifyStatus(response.Status), describeResponse(response)
+	if response.Verdict == wire.VerdictWrongType {
+		class = ErrWrongType
+	}
 	switch {
 	case !call.attempts.MayHaveEffect() && !errors.Is(class, ErrTryAgain):
 		r.failCall(call, call.newError(class, cause))

@@ -17,10 +17,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/discovery"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -37,12 +39,15 @@ type Config struct {
 	// MaxPendingRequests and MaxPendingBytes bound the requests that have not ended, and their keys and values.
 	MaxPendingRequests int
 	MaxPendingBytes    int
-	// YieldsBeforeBatch lets the goroutines that are ready to run add their requests to a batch.
-	YieldsBeforeBatch bool
+	// AfterSuccesses, unless it is nil, follows the callbacks for the successes in one message. It must not block.
+	AfterSuccesses func()
 }
 
 // Router sends requests to the nodes that serve their partitions. It is safe for concurrent use.
 type Router struct {
+	// directory is nil unless SetDirectory was called.
+	directory *discovery.Directory
+
 	cluster  *config.Cluster
 	endpoint *transport.Endpoint
 	config   Config
@@ -53,12 +58,20 @@ type Router struct {
 	cancel context.CancelFunc
 	// routesReceived is closed when the first routes have been applied.
 	routesReceived chan struct{}
-	servingChanges chan struct{}
+	routeChanges   chan struct{}
+	// keyMap is nil until a member has sent it. It changes only under the mutex.
+	keyMap atomic.Pointer[model.KeyMap]
 
 	mutex sync.Mutex
 	// routes is indexed by partition, and is nil until the first use.
 	routes []route
-	links  map[model.NodeID]*nodeLink
+	// servers caches listServers, or is nil.
+	servers []int
+	links   map[model.NodeID]*nodeLink
+	// localNode may be nil.
+	localNode LocalNode
+	// corkedLinks have queued calls that await Uncork.
+	corkedLinks []*nodeLink
 	// subscription is nil until the first use.
 	subscription *subscription
 	isolation    isolationState
@@ -72,6 +85,7 @@ type Router struct {
 	failed []*Call
 	// observers holds those that it has yet to notify.
 	observers      []Observer
+	successCounts  SuccessCounts
 	pendingBytes   int
 	lastRequestID  uint64
 	lastSubmitTime time.Duration
@@ -87,7 +101,7 @@ func New(cluster *config.Cluster, endpoint *transport.Endpoint, limits Config) *
 	router := &Router{
 		cluster: cluster, endpoint: endpoint, config: limits, writer: 1 + rand.Uint64N(math.MaxUint64),
 		ctx: ctx, cancel: cancel, routesReceived: make(chan struct{}), timerTime: timerDisarmed, noRoutesErr: errNoRoutes,
-		servingChanges: make(chan struct{}, 1),
+		routeChanges: make(chan struct{}, 1),
 	}
 	router.drained.L = &router.mutex
 	return router
@@ -104,7 +118,7 @@ func (r *Router) ensureStarted() {
 	}
 	r.links = make(map[model.NodeID]*nodeLink)
 	r.timer = time.AfterFunc(timerDisarmed, r.handleTimer)
-	r.lastSubmitTime = clock.Now()
+	r.lastSubmitTime = clock.Now() - idleTimeout
 	startSubscription(r)
 }
 
@@ -117,7 +131,10 @@ func (r *Router) Start() {
 
 // WaitForRoutes waits until the first routes have arrived, for at most Config.Timeout.
 func (r *Router) WaitForRoutes(ctx context.Context) error {
-	r.Start()
+	r.mutex.Lock()
+	r.ensureStarted()
+	r.lastSubmitTime = clock.Now() // The caller uses the routes, so the Router is not idle.
+	r.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, r.config.Timeout)
 	defer cancel()
 	select {
@@ -138,15 +155,15 @@ func (r *Router) Submit(request Request, callback Callback) (*Call, error) {
 
 // submitCall is Submit for a request that must get no decree once decreeTimeout has passed.
 func (r *Router) submitCall(request Request, decreeTimeout time.Duration, callback Callback) (*Call, error) {
-	partition := request.scanPartition
-	if request.Operation != wire.OperationScan { // A scan resumes at a key that may be one byte over the limit.
-		if err := CheckSizes(request.Key, request.Value); err != nil {
+	partition, keyMap := request.Partition, r.keyMap.Load()
+	if request.Operation.HasKey() { // A scan resumes at a key that may be one byte over the limit.
+		if err := CheckSizes(request.Operation, request.Key, request.Value); err != nil {
 			return nil, err
 		}
 		if err := request.Options.Validate(request.Operation); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
-		partition = model.PartitionForKey(request.Key, r.cluster.Partitions)
+		partition = r.FindPartition(request.Key)
 	}
 	now := clock.Now()
 	deadline := cmp.Or(request.Deadline, now+min(cmp.Or(request.Timeout, r.config.Timeout), timerDisarmed/2))
@@ -169,6 +186,10 @@ func (r *Router) submitCall(request Request, decreeTimeout time.Duration, callba
 	}
 	r.ensureStarted()
 	r.lastSubmitTime = now
+	if keyMap != r.keyMap.Load() && call.hasKey() {
+		partition = r.FindPartition(request.Key)
+		call.request.Partition = partition
+	}
 	route := &r.routes[partition]
 	if err := route.checkCall(call); err != nil {
 		if route.state == wire.RouteReadOnly {
@@ -180,15 +201,29 @@ func (r *Router) submitCall(request Request, decreeTimeout time.Duration, callba
 		return nil, call.newError(ErrTryAgain, ErrOverloaded)
 	}
 	r.pendingBytes += call.getSize()
-	route.lastSequence++
-	call.request.Write.Sequence = route.lastSequence
-	route.calls.pushBack(&call.routeElement, call)
+	route.addCall(call)
 	heap.Push(&r.timers, call)
 	r.armTimer(now)
-	if route.link != nil {
-		route.link.enqueueCall(call, now)
+	if link := route.link; link != nil {
+		if link.enqueueCall(call, now); !request.IsCorked {
+			link.sendSubmitted(now)
+		} else if !link.isCorked {
+			link.isCorked, r.corkedLinks = true, append(r.corkedLinks, link)
+		}
 	}
 	return call, nil
+}
+
+// Uncork sends the requests that were submitted with IsCorked. It never blocks, and runs no callback.
+func (r *Router) Uncork() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := clock.Now()
+	for _, link := range r.corkedLinks {
+		link.isCorked = false
+		link.sendSubmitted(now)
+	}
+	r.corkedLinks = r.corkedLinks[:0]
 }
 
 // hasCapacity reserves the second half of the limits for nodes that respond, so that calls which wait
@@ -215,7 +250,9 @@ func (r *Router) Execute(ctx context.Context, request Request) (*wire.Response, 
 		decreeTimeout = time.Until(deadline)
 	}
 	call, err := r.submitCall(request, decreeTimeout, func(response *wire.Response, err error) {
-		result = response
+		if err == nil {
+			result = new(*response)
+		}
 		done <- err
 	})
 	if err != nil {

@@ -20,6 +20,12 @@ type route struct {
 	lastSequence uint64
 }
 
+func (r *route) addCall(call *Call) {
+	r.lastSequence++
+	call.request.Write.Sequence = r.lastSequence
+	r.calls.pushBack(&call.routeElement, call)
+}
+
 // checkCall returns the error with which the route refuses call, or nil. A route proves nothing about earlier attempts.
 func (r *route) checkCall(call *Call) error {
 	switch {
@@ -45,6 +51,8 @@ func (r *Router) hasRoutes() bool {
 func (r *Router) checkReply(reply *wire.RoutingReply) error {
 	if reply.PartitionCount != 0 && reply.PartitionCount != r.cluster.Partitions {
 		return fmt.Errorf("reply has %d partitions, cluster file has %d", reply.PartitionCount, r.cluster.Partitions)
+	} else if !reply.KeyHash.IsKnown() {
+		return fmt.Errorf("the cluster has %s, which needs a newer program", reply.KeyHash)
 	}
 	for _, update := range reply.Routes {
 		if int64(update.Partition) >= int64(r.cluster.Partitions) || update.State > wire.RouteWritable {
@@ -59,6 +67,9 @@ func (r *Router) applyReply(reply *wire.RoutingReply) {
 	now := clock.Now()
 	for _, node := range reply.Nodes {
 		r.getLink(node.Node).setAddress(node)
+	}
+	if reply.PartitionCount != 0 {
+		r.adoptKeyHash(reply.KeyHash, now)
 	}
 	reopenedCount := 0
 	for _, update := range reply.Routes {
@@ -83,8 +94,15 @@ func (r *Router) applyReply(reply *wire.RoutingReply) {
 	if reopenedCount >= burstPartitionCount && r.hasRoutes() {
 		r.burstEndsAt = now + burstDuration
 	}
-	if len(reply.Routes) > 0 && !r.hasRoutes() {
+	if len(reply.Routes) == 0 {
+		return
+	}
+	if r.servers = nil; !r.hasRoutes() {
 		close(r.routesReceived)
+	}
+	select {
+	case r.routeChanges <- struct{}{}:
+	default:
 	}
 }
 
@@ -114,13 +132,14 @@ func (r *Router) redispatchCall(call *Call, now time.Duration) {
 	}
 	if route.link != nil {
 		route.link.enqueueCall(call, now)
+		route.link.startFlush()
 	}
 }
 
 func (r *Router) getLink(node model.NodeID) *nodeLink {
 	link := r.links[node]
 	if link == nil {
-		link = &nodeLink{router: r, redial: make(chan struct{}, 1)}
+		link = &nodeLink{router: r, node: node, redial: make(chan struct{}, 1)}
 		r.links[node] = link
 	}
 	return link

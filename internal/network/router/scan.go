@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -36,10 +37,20 @@ type ScanResult struct {
 	Skipped []model.PartitionID
 }
 
-// Scan returns about count keys from cursor on, in partition and key order. It may return no keys before the end. It
-// passes a partition that it cannot read only if maySkip is set, and only for ErrUnavailable and ErrDamaged, which last.
-func (r *Router) Scan(ctx context.Context, cursor Cursor, count int, maySkip bool) (ScanResult, error) {
-	count = min(count, wire.MaxScanLimit)
+// ScanOptions describes one step of a scan.
+type ScanOptions struct {
+	Count   int
+	MaySkip bool
+	// Limits, unless nil, hides the keys that it does not permit.
+	Limits *credentials.Limits
+	// Type, unless it is model.TypeNone, hides the keys of other types.
+	Type model.ValueType
+}
+
+// Scan returns about Count keys from cursor on, in partition and key order. It may return no keys before the end. It
+// passes a partition that it cannot read only if MaySkip is set, and only for ErrUnavailable and ErrDamaged, which last.
+func (r *Router) Scan(ctx context.Context, cursor Cursor, options ScanOptions) (ScanResult, error) {
+	count := min(options.Count, wire.MaxScanLimit)
 	result := ScanResult{Next: cursor}
 	// The width doubles while partitions hold too few keys, and the limits of one round add up to count.
 	for width := 1; result.Next.Partition-cursor.Partition < maxScanPartitions; width = min(2*width, maxScanWidth) {
@@ -47,9 +58,9 @@ func (r *Router) Scan(ctx context.Context, cursor Cursor, count int, maySkip boo
 		if width <= 0 {
 			break
 		}
-		for _, page := range r.readPages(ctx, result.Next, width, max((count-len(result.Keys))/width, 1)) {
+		for _, page := range r.readPages(ctx, result.Next, width, max((count-len(result.Keys))/width, 1), options) {
 			switch {
-			case maySkip && (errors.Is(page.err, ErrUnavailable) || errors.Is(page.err, ErrDamaged)):
+			case options.MaySkip && (errors.Is(page.err, ErrUnavailable) || errors.Is(page.err, ErrDamaged)):
 				result.Skipped = append(result.Skipped, result.Next.Partition)
 			case page.err != nil && result.Next.Partition == cursor.Partition:
 				return result, page.err
@@ -71,16 +82,33 @@ func (r *Router) Scan(ctx context.Context, cursor Cursor, count int, maySkip boo
 
 // ScanPartition reads up to limit keys of the partition of cursor.
 func (r *Router) ScanPartition(ctx context.Context, cursor Cursor, limit int) (*wire.Response, error) {
-	return r.Execute(ctx, Request{Operation: wire.OperationScan, Key: cursor.Key, scanPartition: cursor.Partition, scanLimit: limit})
+	return r.ScanPage(ctx, cursor, ScanOptions{Count: limit})
+}
+
+// ScanPage is ScanPartition for the keys that options selects.
+func (r *Router) ScanPage(ctx context.Context, cursor Cursor, options ScanOptions) (page *wire.Response, err error) {
+	var exists bool
+	if cursor.Key, exists = options.Limits.SeekKey(cursor.Key); !exists {
+		return &wire.Response{}, nil
+	}
+	request := Request{Operation: wire.OperationScan, Key: cursor.Key, Partition: cursor.Partition, scanLimit: options.Count}
+	if options.Type != model.TypeNone {
+		request.Value = []byte{byte(options.Type)}
+	}
+	if page, err = r.Execute(ctx, request); err == nil {
+		options.Limits.FilterScanPage(page)
+	}
+	return page, err
 }
 
 // readPages reads up to limit keys from each of width partitions, concurrently.
-func (r *Router) readPages(ctx context.Context, cursor Cursor, width, limit int) []scanPage {
+func (r *Router) readPages(ctx context.Context, cursor Cursor, width, limit int, options ScanOptions) []scanPage {
+	options.Count = limit
 	pages := make([]scanPage, width)
 	var group sync.WaitGroup
 	for index := range pages {
 		start := cursor
-		group.Go(func() { pages[index].response, pages[index].err = r.ScanPartition(ctx, start, limit) })
+		group.Go(func() { pages[index].response, pages[index].err = r.ScanPage(ctx, start, options) })
 		cursor = Cursor{Partition: cursor.Partition + 1}
 	}
 	group.Wait()

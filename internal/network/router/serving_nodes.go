@@ -6,6 +6,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // unreachablePeriod is how long a failed connection or dial counts against a node. The routes follow sooner.
@@ -61,18 +62,20 @@ func (r *Router) countRoute(partition model.PartitionID, counted *route, change 
 		serving.changeCount++
 		serving.failingSince = 0
 		serving.lastChange = RouteID{partition, counted.ballot}
-		select {
-		case r.servingChanges <- struct{}{}:
-		default:
-		}
 	}
 }
 
-// GetServingChanges returns a channel, for one receiver, that is ready after a change of any NodeState.IsServing.
-func (r *Router) GetServingChanges() <-chan struct{} { return r.servingChanges }
+// GetRouteChanges returns a channel, for one receiver, that is ready after a change of any route.
+func (r *Router) GetRouteChanges() <-chan struct{} { return r.routeChanges }
 
-// ListNodes returns the nodes, indexed by model.NodeID. An unused ID has the zero NodeState.
-func (r *Router) ListNodes() (nodes []NodeState) {
+// Elements of the servers of ListNodes, for a partition that no node serves.
+const (
+	ServerNone    = -1
+	ServerPending = -2
+)
+
+// ListNodes returns the nodes, indexed by model.NodeID, and the index of the server of each partition. An unused ID has the zero NodeState.
+func (r *Router) ListNodes() (nodes []NodeState, servers []int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := clock.Now()
@@ -85,5 +88,21 @@ func (r *Router) ListNodes() (nodes []NodeState) {
 			FailureDuration: now - cmp.Or(link.serving.failingSince, now),
 		}
 	}
-	return nodes
+	return nodes, r.listServers()
+}
+
+// listServers returns a slice that never changes.
+func (r *Router) listServers() []int {
+	if r.servers != nil || r.routes == nil {
+		return r.servers
+	}
+	r.servers = make([]int, len(r.routes))
+	for index := range r.routes {
+		if route := &r.routes[index]; route.link != nil {
+			r.servers[index] = int(route.link.node)
+		} else if r.servers[index] = ServerNone; route.state == wire.RouteReconfiguring {
+			r.servers[index] = ServerPending
+		}
+	}
+	return r.servers
 }

@@ -5,10 +5,13 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/discovery"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
@@ -20,11 +23,14 @@ const (
 	silenceTimeout = 2500 * time.Millisecond
 	// suspicionTimeout is the silence of a leader, which sends a reply every 500 ms, after which another may replace it.
 	suspicionTimeout = 650 * time.Millisecond
-	// probeInterval separates the attempts on one member while no leader sends routes. A Router without a
-	// request for idleTimeout uses idleProbeInterval, because every node of a cluster may hold one.
-	probeInterval     = 20 * time.Millisecond
-	idleProbeInterval = 250 * time.Millisecond
-	idleTimeout       = 5 * time.Second
+	// probeInterval separates the attempts on one member while no leader sends routes.
+	probeInterval = 20 * time.Millisecond
+	// A Router without a request for idleTimeout is idle. Every node of a cluster may hold one, and each attempt costs a member a
+	// handshake and all routes. So it keeps a silent stream until silenceTimeout, and separates its attempts by
+	// idleProbeInterval plus up to idleProbeDelayPerNode for each node (journal/leader-load-of-many-nodes.md).
+	idleTimeout           = 5 * time.Second
+	idleProbeInterval     = 250 * time.Millisecond
+	idleProbeDelayPerNode = 4 * time.Millisecond
 	// followerDelay is how long the leader may take to answer before a follower is used.
 	followerDelay = 100 * time.Millisecond
 )
@@ -32,7 +38,8 @@ const (
 // subscription keeps a Router's routes current. One goroutine per metadata member asks that member for
 // routes whenever no leader sends them, so a dead or frozen member delays no other. Router.mutex guards it.
 type subscription struct {
-	router *Router
+	router    *Router
+	directory *discovery.Directory
 	// source is the stream whose replies are applied, or nil.
 	source *routeStream
 	// searchStart is when the last stream from a leader ended, or the subscription began.
@@ -50,45 +57,61 @@ type routeStream struct {
 	repliedAt  time.Time
 	// isLeaderless is set while the member names no leader. It still sends keepalives, but learns no new route.
 	isLeaderless bool
+	// isUnlisted is set if the newest member list lacked the member at its last reply. A removed member may lead a group on
+	// empty or restored data directories, so it supplies routes only after silenceTimeout without a better source.
+	isUnlisted bool
+}
+
+// isFromListedLeader reports whether the stream is open, and a listed member has accepted it as the leader. The receiver may be nil.
+func (s *routeStream) isFromListedLeader() bool {
+	return s != nil && s.leaderOnly && !s.isUnlisted && s.ctx.Err() == nil
 }
 
 // getTimeUntilSuspicion returns how long the stream still counts as that of the current leader. The receiver may be nil.
 func (s *routeStream) getTimeUntilSuspicion() time.Duration {
-	if s == nil || !s.leaderOnly || s.ctx.Err() != nil {
+	if !s.isFromListedLeader() {
 		return 0
 	}
 	return max(0, suspicionTimeout-time.Since(s.repliedAt))
 }
 
 // yieldsToFollower reports whether a follower that names a leader may replace the stream. The receiver may be nil.
-func (s *routeStream) yieldsToFollower() bool { return s == nil || s.isLeaderless }
+func (s *routeStream) yieldsToFollower() bool { return s == nil || s.isLeaderless || s.isUnlisted }
+
+// SetDirectory shares the directory of a node, which searches for the members itself. It must precede every request.
+func (r *Router) SetDirectory(directory *discovery.Directory) { r.directory = directory }
 
 func startSubscription(router *Router) {
-	subscription := &subscription{router: router, searchStart: time.Now(), leaderSeenAt: time.Now()}
+	subscription := &subscription{router: router, directory: router.directory, searchStart: time.Now(), leaderSeenAt: time.Now()}
 	router.subscription = subscription
 	go subscription.watchLeader()
-	for _, member := range router.cluster.Metas {
-		go subscription.followMember(member)
+	if subscription.directory == nil {
+		subscription.directory = discovery.NewDirectory(router.cluster, router.endpoint.Credential)
+		go subscription.directory.SearchWhileLeaderless(router.ctx, subscription.hasLeader)
 	}
+	go subscription.directory.FollowEndpoints(router.ctx, subscription.followMember)
 }
 
-func (s *subscription) followMember(member config.Meta) {
+func (s *subscription) hasLeader() bool {
+	s.router.mutex.Lock()
+	defer s.router.mutex.Unlock()
+	return s.source.getTimeUntilSuspicion() > 0
+}
+
+func (s *subscription) followMember(ctx context.Context, member config.Meta) {
 	var hasFollowerStream atomic.Bool
-	for s.router.ctx.Err() == nil {
+	for ctx.Err() == nil {
 		s.waitForLeaderLoss()
-		if redirect := s.runStream(member, true); redirect != nil {
+		if redirect := s.runStream(ctx, member, true); redirect != nil {
 			s.noteMemberLeader(member, redirect)
 			if s.needsFollower(redirect) && !hasFollowerStream.Swap(true) {
 				go func() { // The probes continue, since only their redirects show that member has lost its leader.
 					defer hasFollowerStream.Store(false)
-					s.runStream(member, false)
+					s.runStream(ctx, member, false)
 				}()
 			}
 		}
-		select {
-		case <-time.After(s.getProbeInterval()):
-		case <-s.router.ctx.Done():
-		}
+		s.waitForNextProbe(ctx)
 	}
 }
 
@@ -104,21 +127,30 @@ func (s *subscription) waitForLeaderLoss() {
 	for {
 		s.router.mutex.Lock()
 		source, delay := s.source, s.source.getTimeUntilSuspicion()
+		isOpen := source.isFromListedLeader()
 		s.router.mutex.Unlock()
-		if delay == 0 {
+		if delay == 0 && isOpen && s.isIdle() {
+			delay = idleProbeInterval
+		} else if delay == 0 {
 			return
 		}
 		_ = sleep.ForDuration(source.ctx, delay)
 	}
 }
 
-func (s *subscription) getProbeInterval() time.Duration {
+func (s *subscription) isIdle() bool {
 	s.router.mutex.Lock()
 	defer s.router.mutex.Unlock()
-	if clock.Now()-s.router.lastSubmitTime > idleTimeout {
-		return idleProbeInterval
+	return clock.Now()-s.router.lastSubmitTime >= idleTimeout
+}
+
+// waitForNextProbe returns at most idleProbeInterval after a request.
+func (s *subscription) waitForNextProbe(ctx context.Context) {
+	remaining := idleProbeInterval + rand.N(time.Duration(1+len(s.router.cluster.Nodes))*idleProbeDelayPerNode)
+	for ; remaining > 0 && s.isIdle(); remaining -= idleProbeInterval {
+		_ = sleep.ForDuration(ctx, min(remaining, idleProbeInterval))
 	}
-	return probeInterval
+	_ = sleep.ForDuration(ctx, probeInterval)
 }
 
 // needsFollower reports whether to take routes from the member that sent redirect. A member without a
@@ -131,11 +163,14 @@ func (s *subscription) needsFollower(redirect *wire.Redirect) bool {
 }
 
 // runStream applies the replies of member until the stream ends. It returns the Redirect that ended it, if any.
-func (s *subscription) runStream(member config.Meta, leaderOnly bool) *wire.Redirect {
+func (s *subscription) runStream(ctx context.Context, member config.Meta, leaderOnly bool) *wire.Redirect {
 	stream := &routeStream{memberName: member.Name, leaderOnly: leaderOnly}
-	stream.ctx, stream.cancel = context.WithCancel(s.router.ctx)
+	stream.ctx, stream.cancel = context.WithCancel(ctx)
 	defer s.endStream(stream)
-	socket, err := s.router.endpoint.Dial(stream.ctx, member.Name, member.Address, transport.ChannelRouting)
+	var hasMemberLists bool
+	endpoint := *s.router.endpoint
+	endpoint.OnDial = func(_ string, software model.Software) { hasMemberLists = software.Max >= model.MembershipVersion }
+	socket, err := endpoint.Dial(stream.ctx, member.Name, member.Address, transport.ChannelRouting)
 	if err != nil {
 		s.router.mutex.Lock()
 		defer s.router.mutex.Unlock()
@@ -146,9 +181,17 @@ func (s *subscription) runStream(member config.Meta, leaderOnly bool) *wire.Redi
 	defer watchdog.Stop()
 	conn := transport.NewConn(socket)
 	context.AfterFunc(stream.ctx, conn.Close)
+	if hasMemberLists { // The member answers with each newer list.
+		known, _ := s.directory.GetList()
+		conn.Send(cmp.Or(known, &model.MemberList{}))
+	}
 	conn.Send(&wire.RoutingRequest{LeaderOnly: leaderOnly})
 	for {
 		message, _ := conn.Receive()
+		if list, isList := message.(*model.MemberList); isList {
+			s.directory.UpdateList(list)
+			continue
+		}
 		reply, isReply := message.(*wire.RoutingReply)
 		if !isReply {
 			redirect, _ := message.(*wire.Redirect)
@@ -161,18 +204,23 @@ func (s *subscription) runStream(member config.Meta, leaderOnly bool) *wire.Redi
 			<-stream.ctx.Done() // The watchdog limits the rate of this warning.
 			return nil
 		}
-		if !s.applyReply(stream, reply) {
+		if !s.applyReply(stream, reply, s.directory.IsListed(member)) {
 			return nil
 		}
 	}
 }
 
 // applyReply makes stream the source, and returns false if another stream takes precedence.
-func (s *subscription) applyReply(stream *routeStream, reply *wire.RoutingReply) bool {
+func (s *subscription) applyReply(stream *routeStream, reply *wire.RoutingReply, isListed bool) bool {
 	s.router.mutex.Lock()
 	defer s.router.unlockAndNotify()
 	if stream.ctx.Err() != nil {
 		return false
+	}
+	if stream.isUnlisted = !isListed; stream.isUnlisted && s.source != stream {
+		if s.source != nil && !s.source.isLeaderless || time.Since(s.searchStart) < silenceTimeout {
+			return false
+		}
 	}
 	if s.source != nil && s.source != stream {
 		if s.source.getTimeUntilSuspicion() > 0 || !stream.leaderOnly && !s.source.yieldsToFollower() {

@@ -1,11 +1,15 @@
 package router
 
 import (
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/platform/clock"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -30,6 +34,35 @@ func TestSubscriptionFollowsLeader(t *testing.T) {
 
 func TestSubscriptionLeavesSilentLeader(t *testing.T) {
 	cluster, router := startRouter(t)
+	cluster.Members[0].Freeze()
+	cluster.SetLeader("m1")
+	cluster.SetRoute(0, wire.RouteUnavailable, 0)
+	waitForRoute(t, router, 0, wire.RouteUnavailable)
+}
+
+func TestIdleRouterKeepsASilentStreamUntilARequest(t *testing.T) {
+	t.Parallel()
+	router := &Router{lastSubmitTime: clock.Now() - idleTimeout}
+	silent := &subscription{router: router, source: &routeStream{leaderOnly: true, ctx: t.Context()}}
+	var isSuspected atomic.Bool
+	go func() {
+		silent.waitForLeaderLoss()
+		isSuspected.Store(true)
+	}()
+	require.Never(t, isSuspected.Load, idleProbeInterval, probeInterval)
+	router.mutex.Lock()
+	router.lastSubmitTime = clock.Now() + time.Hour // However slow the test is, the Router does not become idle again.
+	router.mutex.Unlock()
+	routertest.WaitUntil(t, isSuspected.Load)
+}
+
+func TestIdleRouterFollowsLeader(t *testing.T) {
+	t.Parallel()
+	cluster := routertest.Start(t, 6)
+	router := newRouter(t, cluster, testConfig)
+	router.Start()
+	require.True(t, router.subscription.isIdle())
+	waitForSubscribers(t, cluster, [3]int{1, 0, 0})
 	cluster.Members[0].Freeze()
 	cluster.SetLeader("m1")
 	cluster.SetRoute(0, wire.RouteUnavailable, 0)
@@ -73,6 +106,18 @@ func TestSubscriptionLeavesIsolatedFollower(t *testing.T) {
 	cluster.SetRoute(0, wire.RouteUnavailable, 0)
 	waitForRoute(t, router, 0, wire.RouteUnavailable)
 	waitForSubscribers(t, cluster, [3]int{0, 0, 1})
+}
+
+// A removed member that restarts on an empty data directory may lead a group of its own.
+func TestSubscriptionPrefersAListedMemberToAnUnlistedLeader(t *testing.T) {
+	cluster, router := startRouter(t)
+	waitForSubscribers(t, cluster, [3]int{1, 0, 0})
+	router.subscription.directory.UpdateList(&model.MemberList{Index: 9, Members: cluster.Config.Metas[1:2]})
+	waitForSubscribers(t, cluster, [3]int{0, 1, 0})
+	cluster.Members[1].Stop()
+	waitForSubscribers(t, cluster, [3]int{1, 0, 0}) // The list may be outdated.
+	cluster.Members[1].Start()
+	waitForSubscribers(t, cluster, [3]int{0, 1, 0})
 }
 
 func TestCachedRoutesOutliveLeaderlessService(t *testing.T) {

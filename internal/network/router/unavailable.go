@@ -3,7 +3,6 @@ package router
 import (
 	"cmp"
 
-	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -35,7 +34,7 @@ func (r *Router) suspendWrite(call *Call) {
 
 // CheckAvailable returns an ErrUnavailable if the partition of key is known to have no proven replica.
 func (r *Router) CheckAvailable(key []byte) error {
-	partition := model.PartitionForKey(key, r.cluster.Partitions)
+	partition := r.FindPartition(key)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.routes != nil && r.routes[partition].state == wire.RouteUnavailable {

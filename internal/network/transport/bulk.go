@@ -12,7 +12,7 @@ const (
 	BulkStripeCount = 4
 	// A background reply above minStripedSize may use any of those. One goroutine encrypts and writes under 1 GB/s, and only
 	// a rate of that order has replies of this size.
-	minStripedSize = 256 << 10
+	minStripedSize = 500 << 10
 )
 
 // BulkLink is an outbound stream on ChannelBulk, which may lose and reorder messages. It is not safe for concurrent use.
@@ -62,8 +62,10 @@ func (l *BulkLink) Close() {
 func (c *Conn) ReceiveBulk() (wire.Message, error) {
 	var buffer *[]byte
 	c.reader.allocate = func(length int) []byte {
-		buffer = bufferpool.Get(length)
-		return *buffer
+		// The blocks start at an aligned address, so direct I/O needs no copy.
+		start := -wire.FindBlockDataOffset(c.reader.unread) & (bufferpool.Alignment - 1)
+		buffer = bufferpool.Get(start + length)
+		return (*buffer)[start:]
 	}
 	message, err := c.Receive()
 	if reply, isReply := message.(*wire.BlockReply); isReply {

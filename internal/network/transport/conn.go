@@ -41,6 +41,8 @@ type Conn struct {
 	mutex sync.Mutex
 	// socket is nil while a Link dials.
 	socket net.Conn
+	// scheduleFlush is nil unless a Loop writes the queue. Such a Conn supports neither Receive nor SendImmutable.
+	scheduleFlush func()
 	// queue holds the frames that no write has taken yet, or is nil.
 	queue *[]byte
 	// unencoded holds the messages that follow queue.
@@ -121,8 +123,12 @@ func (c *Conn) QueuedBytes() int {
 }
 
 func (c *Conn) startFlush() {
-	if !c.flushing && c.socket != nil && c.queue != nil {
-		c.flushing = true
+	if c.flushing || c.socket == nil || c.queue == nil {
+		return
+	}
+	if c.flushing = true; c.scheduleFlush != nil {
+		c.scheduleFlush()
+	} else {
 		go c.flushQueue()
 	}
 }
@@ -151,6 +157,10 @@ func (c *Conn) flushQueue() {
 			c.closeLocked(err)
 		}
 	}
+	c.finishFlush()
+}
+
+func (c *Conn) finishFlush() {
 	c.flushing = false
 	if c.draining {
 		c.closeLocked(net.ErrClosed)
@@ -159,19 +169,24 @@ func (c *Conn) flushQueue() {
 
 // Receive returns the next message, which owns the buffer that it refers to. An error closes the connection.
 func (c *Conn) Receive() (wire.Message, error) {
-	c.reader.releaseAccount()
-	payload, err := c.reader.readFrame()
-	var message wire.Message
-	if err == nil {
-		if message, err = wire.DecodeMessage(payload); err != nil {
-			c.logDecodeError(err)
-		}
-	}
+	message, err := c.readMessage()
 	if err != nil {
 		c.reader.releaseAccount()
 		return nil, c.closeWithCause(err)
 	}
 	return message, nil
+}
+
+func (c *Conn) readMessage() (wire.Message, error) {
+	payload, err := c.reader.readFrame()
+	if err != nil {
+		return nil, err
+	}
+	message, err := wire.DecodeMessage(payload)
+	if err != nil {
+		c.logDecodeError(err)
+	}
+	return message, err
 }
 
 func (c *Conn) logDecodeError(err error) {
@@ -229,10 +244,10 @@ func (c *Conn) closeLocked(cause error) {
 }
 
 // attachSocket completes a Conn that was created before its dial. If that Conn is closed, it closes socket.
-func (c *Conn) attachSocket(socket net.Conn) {
+func (c *Conn) attachSocket(socket net.Conn, scheduleFlush func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.socket, c.reader.source = socket, socket
+	c.socket, c.reader.source, c.scheduleFlush = socket, socket, scheduleFlush
 	if c.closeCause != nil {
 		_ = socket.Close()
 	}

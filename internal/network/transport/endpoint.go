@@ -29,6 +29,16 @@ const (
 	acceptBackoff = 20 * time.Millisecond
 )
 
+// Shaper is the fault layer of one connection, for a caller that must not wait in its Read or Write.
+type Shaper interface {
+	// ReserveWrite returns how many of byteCount bytes may be sent after delay. If that is none, delay is positive.
+	ReserveWrite(byteCount int) (admittedCount int, delay time.Duration, err error)
+	// LimitRead returns how many of byteCount bytes the next read may take.
+	LimitRead(byteCount int) int
+	// ChargeRead returns how long to withhold byteCount received bytes.
+	ChargeRead(byteCount int) (delay time.Duration, err error)
+}
+
 // Endpoint is the identity of one process on the network.
 type Endpoint struct {
 	ClusterID string
@@ -37,14 +47,14 @@ type Endpoint struct {
 	// Credential, if not nil, puts every connection inside mutual TLS, above WrapConn.
 	Credential *credentials.Credential
 	// WrapConn, if not nil, puts the fault layer under a connection. The result may stall writes, and its
-	// Close must end a stalled write. peer is empty for an external client.
+	// Close must end a stalled write. peer is empty for an external client. With a Loop, the result must be a Shaper.
 	WrapConn func(conn net.Conn, peer string) net.Conn
 	// LiveTraffic, if not nil, counts the bytes of every channel but ChannelBulk.
 	LiveTraffic *TrafficCounter
 	// DialQuotas bounds the outbound connections of the channels that it lists.
 	DialQuotas map[Channel]*Quota
-	// Poller, if not nil, decides when the inbound connections of clients and of replication are read.
-	Poller *Poller
+	// Loop, if not nil, writes the messages of each Link on ChannelLive, and can serve the inbound connections of that and ChannelClient.
+	Loop *Loop
 	// OnDial, if not nil, receives the program of each peer that Dial has connected to.
 	OnDial func(peer string, software model.Software)
 	// Logger defaults to slog.Default().
@@ -81,7 +91,7 @@ func (e *Endpoint) openConn(ctx context.Context, peerName, address string, chann
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", peerName, err)
 	}
-	plain, local := e.wrapConn(conn, peerName, channel), e.newHello(peerName, channel)
+	plain, local := e.wrapConn(conn, peerName, channel, channel == ChannelLive), e.newHello(peerName, channel)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer startHandshakeTimer(address, func() { cancel(context.DeadlineExceeded) })()
@@ -168,10 +178,7 @@ func (e *Endpoint) answerHandshake(accepted net.Conn) (net.Conn, hello, error) {
 	if err != nil {
 		return accepted, hello{}, err
 	}
-	if e.Poller != nil && (remote.channel == ChannelLive || remote.channel == ChannelClient) {
-		e.Poller.adoptConn(accepted)
-	}
-	conn := e.wrapConn(accepted, remote.sender, remote.channel)
+	conn := e.wrapConn(accepted, remote.sender, remote.channel, remote.channel == ChannelLive || remote.channel == ChannelClient)
 	defer startHandshakeTimer(remote.sender, func() { _ = conn.Close() })()
 	local := e.newHello(remote.sender, remote.channel)
 	if err = cmp.Or(compareHellos(remote, local), writeHello(conn, local)); err != nil || !local.usesTLS {
@@ -188,12 +195,17 @@ func (e *Endpoint) newHello(peerName string, channel Channel) hello {
 	}
 }
 
-func (e *Endpoint) wrapConn(conn net.Conn, peer string, channel Channel) net.Conn {
+func (e *Endpoint) wrapConn(tcp net.Conn, peer string, channel Channel, suitsLoop bool) net.Conn {
+	conn := tcp
 	if e.WrapConn != nil {
 		conn = e.WrapConn(conn, peer)
 	}
+	shaper, _ := conn.(Shaper)
 	if e.LiveTraffic != nil && channel != ChannelBulk {
 		conn = countingConn{conn, e.LiveTraffic}
+	}
+	if e.Loop != nil && suitsLoop {
+		conn = e.Loop.wrapConn(conn, tcp, shaper, channel)
 	}
 	return conn
 }

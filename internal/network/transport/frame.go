@@ -46,6 +46,11 @@ type frameReader struct {
 	unread     []byte
 	chunks     []*[chunkSize]byte
 	idleBuffer []byte
+	// hasHeader is set while a frame lacks the last missingSize bytes of its payload, of which parts holds the others.
+	hasHeader   bool
+	checksum    uint32
+	missingSize int
+	parts       [][]byte
 	// allocate, if not nil, supplies the buffer of a payload whose size suits the buffer pool.
 	allocate func(length int) []byte
 	// account, if not nil, counts the chunks of the current frame, which have accountedBytes.
@@ -53,10 +58,29 @@ type frameReader struct {
 	accountedBytes int
 }
 
-// readFrame returns the verified payload of the next frame, in a new buffer of exactly its size.
+// readFrame returns the verified payload of the next frame, in a new buffer of exactly its size. Unless allocate is set, the
+// next call continues after a temporary error of the source.
 func (r *frameReader) readFrame() ([]byte, error) {
-	if err := r.fillHeader(); err != nil {
+	if !r.hasHeader {
+		if err := r.readHeader(); err != nil {
+			return nil, err
+		}
+	}
+	payload, err := r.readPayload()
+	if err != nil {
 		return nil, err
+	}
+	r.hasHeader = false
+	if actual := crc32.Checksum(payload, castagnoli); actual != r.checksum {
+		return nil, fmt.Errorf("frame of %d bytes has checksum %08x, expected %08x", len(payload), actual, r.checksum)
+	}
+	return payload, nil
+}
+
+func (r *frameReader) readHeader() error {
+	r.releaseAccount()
+	if err := r.fillHeader(); err != nil {
+		return err
 	}
 	length, checksum := binary.LittleEndian.Uint32(r.unread), binary.LittleEndian.Uint32(r.unread[4:])
 	limit := uint32(wire.MaxMessageSize)
@@ -64,17 +88,10 @@ func (r *frameReader) readFrame() ([]byte, error) {
 		limit = maxClientFrameSize
 	}
 	if length > limit {
-		return nil, fmt.Errorf("frame declares %d bytes, limit is %d", length, limit)
+		return fmt.Errorf("frame declares %d bytes, limit is %d", length, limit)
 	}
-	r.unread = r.unread[frameHeaderSize:]
-	payload, err := r.readPayload(int(length))
-	if err != nil {
-		return nil, err
-	}
-	if actual := crc32.Checksum(payload, castagnoli); actual != checksum {
-		return nil, fmt.Errorf("frame of %d bytes has checksum %08x, expected %08x", length, actual, checksum)
-	}
-	return payload, nil
+	r.unread, r.hasHeader, r.checksum, r.missingSize = r.unread[frameHeaderSize:], true, checksum, int(length)
+	return nil
 }
 
 // fillHeader reads until unread holds a frame header. It holds no chunk while it waits.
@@ -93,28 +110,27 @@ func (r *frameReader) fillHeader() error {
 	return err
 }
 
-// readPayload collects length bytes in chunks as they arrive, and only then allocates the result.
-func (r *frameReader) readPayload(length int) ([]byte, error) {
-	if r.allocate != nil && length >= bufferpool.MinSize && length <= bufferpool.MaxSize {
-		return r.readAllocatedPayload(length)
+// readPayload collects the payload in chunks as it arrives, and only then allocates the result.
+func (r *frameReader) readPayload() ([]byte, error) {
+	if r.allocate != nil && r.missingSize >= bufferpool.MinSize && r.missingSize <= bufferpool.MaxSize {
+		return r.readAllocatedPayload(r.missingSize)
 	}
-	parts := make([][]byte, 0, 4)
-	for len(r.unread) < length {
-		parts = append(parts, r.unread)
-		length -= len(r.unread)
-		chunk := chunkPool.Get().(*[chunkSize]byte)
-		r.chunks = append(r.chunks, chunk)
-		r.accountedBytes += chunkSize
-		r.account.addBytes(chunkSize)
-		count, err := io.ReadAtLeast(r.source, chunk[:], min(length, chunkSize))
-		r.unread = chunk[:count]
-		if err != nil {
-			return nil, fmt.Errorf("frame lacks %d bytes: %w", length-count, err)
+	for len(r.unread) < r.missingSize {
+		if len(r.unread) == cap(r.unread) {
+			chunk := chunkPool.Get().(*[chunkSize]byte)
+			r.parts, r.chunks, r.missingSize, r.unread = append(r.parts, r.unread), append(r.chunks, chunk), r.missingSize-len(r.unread), chunk[:0]
+			r.accountedBytes += chunkSize
+			r.account.addBytes(chunkSize)
+		}
+		count, err := r.source.Read(r.unread[len(r.unread):cap(r.unread)])
+		if r.unread = r.unread[:len(r.unread)+count]; err != nil && len(r.unread) < r.missingSize {
+			return nil, fmt.Errorf("frame lacks %d bytes: %w", r.missingSize-len(r.unread), err)
 		}
 	}
 	// The empty part selects the path of bytes.Join that returns no spare capacity.
-	payload := bytes.Join(append(parts, r.unread[:length], nil), nil)
-	r.unread = r.unread[length:]
+	r.parts = append(r.parts, r.unread[:r.missingSize], nil)
+	payload := bytes.Join(r.parts, nil)
+	r.parts, r.unread = slices.Delete(r.parts, 0, len(r.parts)), r.unread[r.missingSize:]
 	r.releaseChunks(max(len(r.chunks)-1, 0))
 	return payload, nil
 }

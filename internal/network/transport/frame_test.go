@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func (r *segmentReader) Read(buffer []byte) (int, error) {
 func TestFramesSurviveAnySegmentation(t *testing.T) {
 	sizes := rapid.OneOf(rapid.IntRange(1, 40), rapid.IntRange(idleBufferSize-40, idleBufferSize+40),
 		rapid.IntRange(chunkSize-40, chunkSize+40), rapid.IntRange(1, 4*chunkSize))
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		var stream []byte
 		var expected, actual [][]byte
 		for id, size := range rapid.SliceOfN(sizes, 1, 12).Draw(t, "sizes") {

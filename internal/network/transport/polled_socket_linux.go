@@ -4,259 +4,219 @@ import (
 	"errors"
 	"io"
 	"net"
-	"os"
-	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/pinecrest-freight/salvor/internal/platform/poller"
 )
 
+// delayedAckInterval is the number of reads after which a socket asks again for delayed acknowledgements.
+const delayedAckInterval = 16
+
+// errWouldBlock is a temporary net.Error, after which crypto/tls can resume a read.
+var errWouldBlock error = unix.EAGAIN
+
+// States of a polledSocket.
 const (
-	// After streamSize bytes since its last wait, a reader waits streamTimeoutMilliseconds for more without the Poller.
-	// A large message would otherwise arrive at one TCP window for each poll.
-	streamSize                = 32 << 10
-	streamTimeoutMilliseconds = 1
-	// delayedAckInterval is the number of reads after which a socket asks again for delayed acknowledgements.
-	delayedAckInterval = 16
+	// socketBlocking passes each call to the connection below, for the handshake.
+	socketBlocking int32 = iota
+	// socketPolled reads and writes memory, which the loop exchanges with the kernel.
+	socketPolled
+	socketClosed
 )
 
-// polledSocket is a TCP connection whose blocked reads and writes a Poller resumes. It has no deadlines. Its system
-// calls never block, so they bypass the scheduler, whose monitor thread each would otherwise wake.
+// polledSocket lies below TLS. Once it is polled, any goroutine may call Close, and only the loop the other methods.
 type polledSocket struct {
-	// Socket is the closed original, which still has the addresses.
-	Socket
-	poller *Poller
-	// file owns the descriptor, and is not in Go's poller.
-	file       *os.File
-	raw        syscall.RawConn
-	descriptor int32
+	// Conn has the fault layer and the traffic counter above tcp.
+	net.Conn
+	tcp net.Conn
+	// shaper is nil without a fault layer.
+	shaper Shaper
+	loop   *Loop
+	class  poller.Class
+	state  atomic.Int32
 
-	read, write socketCall
-	// read.mutex guards these fields. isDrained means that the last read emptied the socket.
-	isDrained                bool
-	streamedBytes, readCount int
-
-	// mutex guards state and hasEnded.
-	mutex sync.Mutex
-	state readerState
-	// hasEnded means that no read blocks any more.
-	hasEnded bool
+	descriptor int
+	// watch is nil unless descriptor is open.
+	watch *poller.Watch
+	// onRelease follows the close of descriptor.
+	onRelease func()
+	// received is the input that Read has not returned yet.
+	received  []byte
+	readCount int
+	// output holds the bytes from Write, of which the kernel has taken sentCount, or is nil.
+	output    *[]byte
+	sentCount int
+	// admittedCount is the number of unsent bytes that shaper has admitted. isSendDelayed is set until they may leave.
+	admittedCount int
+	isSendDelayed bool
 }
 
-// readerState changes in polledSocket.handleEvents and polledSocket.waitForInput.
-type readerState uint8
-
-const (
-	// readerRunning has seen no event since its last wait.
-	readerRunning readerState = iota
-	// readerNotified is running, and must read again before it waits.
-	readerNotified
-	readerWaiting
-	// readerWoken is readerRunning, and counts in Poller.activeCount.
-	readerWoken
-)
-
-// socketCall is one direction of a polledSocket. Its arguments and results are fields, so that a call allocates nothing.
-type socketCall struct {
-	mutex  sync.Mutex
-	number uintptr
-	buffer []byte
-	count  int
-	errno  syscall.Errno
-	invoke func(descriptor uintptr)
-	ready  chan struct{}
-}
-
-func (c *socketCall) initialize(number uintptr) {
-	c.number, c.ready = number, make(chan struct{}, 1)
-	c.invoke = func(descriptor uintptr) {
-		count, _, errno := unix.RawSyscall6(c.number, descriptor,
-			uintptr(unsafe.Pointer(unsafe.SliceData(c.buffer))), uintptr(len(c.buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
-		c.buffer, c.count, c.errno = nil, int(count), errno
+func (l *Loop) wrapConn(conn, tcp net.Conn, shaper Shaper, channel Channel) net.Conn {
+	socket := &polledSocket{Conn: conn, tcp: tcp, shaper: shaper, loop: l}
+	if channel == ChannelLive {
+		socket.class = poller.Priority
 	}
+	return socket
 }
 
-// transferBytes reports isBlocked instead of EAGAIN. It requires c.mutex.
-func (c *socketCall) transferBytes(raw syscall.RawConn, buffer []byte) (count int, isBlocked bool, err error) {
-	c.buffer = buffer
-	switch err := raw.Control(c.invoke); {
-	case err != nil:
-		return 0, false, net.ErrClosed
-	case c.errno == unix.EAGAIN:
-		return 0, true, nil
-	case c.errno != 0:
-		return 0, false, c.errno
+// startPolling moves the socket out of Go's poller, which would wake a thread for each packet.
+func (s *polledSocket) startPolling(handler poller.Handler, onRelease func()) error {
+	if !s.state.CompareAndSwap(socketBlocking, socketPolled) {
+		return net.ErrClosed
 	}
-	return c.count, false, nil
-}
-
-// adoptConn moves the TCP socket under an accepted connection, which no other goroutine uses yet, from Go's poller to p.
-// Without a spare descriptor, the socket stays where it is.
-func (p *Poller) adoptConn(conn net.Conn) {
-	quotaConn, hasQuota := conn.(*QuotaConn)
-	if !hasQuota {
-		return
+	tcp := s.tcp
+	for counted, hasQuota := tcp.(*QuotaConn); hasQuota; counted, hasQuota = tcp.(*QuotaConn) {
+		tcp = counted.Socket
 	}
-	if _, isTCP := quotaConn.Socket.(*net.TCPConn); !isTCP {
-		p.adoptConn(quotaConn.Socket)
-	} else if socket, err := p.duplicateSocket(quotaConn.Socket); err == nil {
-		_ = quotaConn.Socket.Close()
-		quotaConn.Socket = socket
-	}
-}
-
-func (p *Poller) duplicateSocket(original Socket) (*polledSocket, error) {
-	raw, err := original.SyscallConn()
+	raw, err := tcp.(syscall.Conn).SyscallConn()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var descriptor int
-	controlErr := raw.Control(func(old uintptr) { descriptor, err = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) })
+	controlErr := raw.Control(func(original uintptr) { s.descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
 	if err := errors.Join(controlErr, err); err != nil {
-		return nil, err
+		return err
 	}
-	// os.NewFile adds a descriptor to Go's poller unless it is in blocking mode.
-	err = unix.SetNonblock(descriptor, false)
-	s := &polledSocket{Socket: original, poller: p, file: os.NewFile(uintptr(descriptor), "socket"), descriptor: int32(descriptor)}
-	s.raw, _ = s.file.SyscallConn() // It fails only for a nil file.
-	s.read.initialize(unix.SYS_RECVFROM)
-	s.write.initialize(unix.SYS_SENDTO)
-
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if err = errors.Join(err, unix.SetNonblock(descriptor, true)); err == nil && p.sockets == nil {
-		err = net.ErrClosed
-	} else if err == nil {
-		event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: s.descriptor}
-		err = unix.EpollCtl(p.socketSet, unix.EPOLL_CTL_ADD, descriptor, &event)
+	_ = tcp.Close()
+	if s.watch, err = s.loop.poller.Watch(s.descriptor, s.class, poller.Readable, handler); err != nil {
+		return errors.Join(err, unix.Close(s.descriptor))
 	}
-	if err != nil {
-		return nil, errors.Join(err, s.file.Close())
-	}
-	p.sockets[s.descriptor] = s
-	return s, nil
+	s.onRelease = onRelease
+	return nil
 }
 
-// handleEvents takes a set of epoll events.
-func (s *polledSocket) handleEvents(events uint32) {
-	const endEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
-	if events&(unix.EPOLLOUT|endEvents) != 0 {
-		signalChannel(s.write.ready)
+func (s *polledSocket) Close() error {
+	switch s.state.Swap(socketClosed) {
+	case socketBlocking:
+		return s.Conn.Close()
+	case socketPolled:
+		s.loop.poller.Post(s.releaseDescriptor)
 	}
-	if events&(unix.EPOLLIN|endEvents) == 0 {
-		return
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.hasEnded = s.hasEnded || events&endEvents != 0
-	isWaiting := s.state == readerWaiting
-	if isWaiting && !s.hasEnded {
-		s.setState(readerWoken)
-	} else {
-		s.setState(readerNotified)
-	}
-	if isWaiting {
-		signalChannel(s.read.ready)
-	}
+	return nil
 }
 
-// setState requires s.mutex.
-func (s *polledSocket) setState(state readerState) {
-	if state == readerWoken {
-		s.poller.activeCount.Add(1)
-	} else if s.state == readerWoken && s.poller.activeCount.Add(-1) == 0 {
-		signalChannel(s.poller.idle)
+func (s *polledSocket) releaseDescriptor() {
+	if s.watch != nil {
+		s.watch.Remove()
+		s.watch, _ = nil, unix.Close(s.descriptor)
+		defer s.onRelease()
 	}
-	s.state = state
-}
-
-// waitForInput follows a read that emptied the socket.
-func (s *polledSocket) waitForInput() {
-	isStreaming := s.streamedBytes >= streamSize
-	if s.streamedBytes = 0; isStreaming && s.pollDirectly() {
-		return
-	}
-	s.mutex.Lock()
-	if s.state == readerNotified || s.hasEnded {
-		s.setState(readerRunning)
-		s.mutex.Unlock()
-		return
-	}
-	s.setState(readerWaiting)
-	s.mutex.Unlock()
-	<-s.read.ready
-}
-
-func (s *polledSocket) pollDirectly() (hasInput bool) {
-	_ = s.raw.Control(func(descriptor uintptr) {
-		count, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, streamTimeoutMilliseconds)
-		hasInput = count > 0
-	})
-	return hasInput
+	_ = s.Conn.Close() // This frees the slots of the quotas.
 }
 
 func (s *polledSocket) Read(buffer []byte) (int, error) {
-	s.read.mutex.Lock()
-	defer s.read.mutex.Unlock()
-	if s.readCount++; s.readCount%delayedAckInterval == 0 {
-		_ = s.raw.Control(delayAcknowledgements)
+	switch state := s.state.Load(); {
+	case state == socketBlocking:
+		return s.Conn.Read(buffer)
+	case state == socketClosed:
+		return 0, net.ErrClosed
+	case len(s.received) == 0:
+		return 0, errWouldBlock
 	}
-	for len(buffer) > 0 {
-		if s.isDrained {
-			s.waitForInput()
-		}
-		count, isBlocked, err := s.read.transferBytes(s.raw, buffer)
-		s.streamedBytes += count
-		s.isDrained = isBlocked || 0 < count && count < len(buffer)
-		switch {
-		case isBlocked:
-		case err != nil:
-			return 0, s.newError("read", err)
-		case count == 0:
-			return 0, io.EOF
-		default:
-			return count, nil
-		}
+	count := copy(buffer, s.received)
+	s.received = s.received[count:]
+	return count, nil
+}
+
+func (s *polledSocket) Write(data []byte) (int, error) {
+	switch s.state.Load() {
+	case socketBlocking:
+		return s.Conn.Write(data)
+	case socketClosed:
+		return 0, net.ErrClosed
 	}
-	return 0, nil
+	if s.output == nil {
+		s.output = sendBufferPool.Get().(*[]byte)
+	}
+	if len(*s.output) > 2*recordBatchSize { // TLS answers each key update, also if the peer reads nothing.
+		return 0, unix.ENOBUFS
+	}
+	*s.output = append(*s.output, data...)
+	return len(data), nil
+}
+
+// receiveInput reads once into the loop's buffer. The result may be used after delay.
+func (s *polledSocket) receiveInput() (input []byte, delay time.Duration, err error) {
+	if s.readCount++; s.readCount%delayedAckInterval == 0 && s.class == poller.Priority {
+		s.delayAcknowledgements()
+	}
+	input = s.loop.inputBuffer
+	if s.shaper != nil {
+		input = input[:s.shaper.LimitRead(len(input))]
+	}
+	count, err := TransferBytes(unix.SYS_RECVFROM, s.descriptor, input)
+	if err == nil && count == 0 {
+		err = io.EOF
+	}
+	if err == nil && s.shaper != nil {
+		delay, err = s.shaper.ChargeRead(count)
+	}
+	s.loop.traffic.inbound.Add(int64(count))
+	return input[:count], delay, err
 }
 
 // delayAcknowledgements keeps the kernel from answering each message of a one-way connection with a packet of its own.
 // The kernel resets the option after a pause in the input.
-func delayAcknowledgements(descriptor uintptr) {
+func (s *polledSocket) delayAcknowledgements() {
 	var isQuick int32
-	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor,
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(s.descriptor),
 		unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
 }
 
-func (s *polledSocket) Write(data []byte) (written int, err error) {
-	s.write.mutex.Lock()
-	defer s.write.mutex.Unlock()
-	for written < len(data) {
-		count, isBlocked, err := s.write.transferBytes(s.raw, data[written:])
-		if written += count; err != nil {
-			return written, s.newError("write", err)
-		} else if isBlocked {
-			<-s.write.ready
+// sendOutput passes output to the kernel. After errWouldBlock, the handler is called once it can continue.
+func (s *polledSocket) sendOutput() error {
+	for s.output != nil {
+		unsent := (*s.output)[s.sentCount:]
+		if s.shaper != nil {
+			if err := s.admitOutput(len(unsent)); err != nil {
+				s.watch.SetInterest(poller.Writable, false)
+				return err
+			}
+			unsent = unsent[:s.admittedCount]
+		}
+		count, err := TransferBytes(unix.SYS_SENDTO, s.descriptor, unsent)
+		s.loop.traffic.outbound.Add(int64(count))
+		s.sentCount, s.admittedCount = s.sentCount+count, max(s.admittedCount-count, 0)
+		if s.watch.SetInterest(poller.Writable, err != nil); err != nil {
+			return err
+		}
+		if s.sentCount == len(*s.output) {
+			releaseSendBuffer(s.output)
+			s.output, s.sentCount = nil, 0
 		}
 	}
-	return written, nil
+	return nil
 }
 
-func (s *polledSocket) newError(operation string, cause error) error {
-	return &net.OpError{Op: operation, Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: cause}
-}
-
-func (s *polledSocket) SyscallConn() (syscall.RawConn, error) { return s.raw, nil }
-
-func (s *polledSocket) Close() error {
-	s.poller.mutex.Lock()
-	if s.poller.sockets[s.descriptor] == s {
-		delete(s.poller.sockets, s.descriptor)
+// admitOutput returns nil if admittedCount, which is then positive, of byteCount bytes may leave now.
+func (s *polledSocket) admitOutput(byteCount int) (err error) {
+	if s.admittedCount == 0 && !s.isSendDelayed {
+		var delay time.Duration
+		if s.admittedCount, delay, err = s.shaper.ReserveWrite(byteCount); delay > 0 {
+			s.isSendDelayed = true
+			s.loop.poller.RunAfter(delay, func() {
+				if s.isSendDelayed = false; s.watch != nil {
+					s.watch.ScheduleFlush()
+				}
+			})
+		}
 	}
-	s.poller.mutex.Unlock()
-	err := s.file.Close()
-	s.handleEvents(unix.EPOLLHUP)
+	if s.isSendDelayed {
+		return errWouldBlock
+	}
 	return err
+}
+
+// TransferBytes calls recvfrom or sendto, which never block and so bypass the scheduler.
+func TransferBytes(systemCall uintptr, descriptor int, buffer []byte) (int, error) {
+	count, _, errno := unix.RawSyscall6(systemCall, uintptr(descriptor),
+		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
 }

@@ -112,7 +112,7 @@ func (a *Archiver) getSettings() *model.Settings { return &a.env.Identity.Defini
 
 // getBufferLimit is half of the bound of the backlog, and of that of the chunks that await their segments.
 func (a *Archiver) getBufferLimit() int64 {
-	return max(int64(a.getSettings().MemoryTableSize), a.options.MinBufferSize)
+	return max(a.env.MemoryTableSize, a.options.MinBufferSize)
 }
 
 func (a *Archiver) getRetention() time.Duration {

@@ -156,7 +156,7 @@ func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
 	a.env.Go(func() {
 		chunks = a.encodeParts(parts)
 		if started.announcedNodeCount != len(definition.NodeNames) || generation != started.storedGeneration {
-			err = a.archive.PutDescriptor(definition.Partitions, len(definition.NodeNames))
+			err = a.archive.PutDescriptor(definition)
 		}
 		if err == nil {
 			err = a.archive.PutBatch(node, run, started.sequence, header, chunks)

@@ -19,11 +19,14 @@ func (a *Archiver) startRecord(s *stream, finish func(error)) {
 	if followsForcedRebuild && !mustCheckBallot {
 		s.base = baseUnknown
 	}
-	committed := s.replica.GetCommitted()
+	committed, definition := s.replica.GetCommitted(), a.env.Identity.Definition
 	hasWriteAfterConflict := committed.Ballot == writer.Ballot && committed.Decree > s.conflictDecree
 	a.runRequests(func() (err error) {
 		if mustCheckBallot {
 			err = a.archive.CheckBallot(record.Partition, writer.Ballot)
+		}
+		if err == nil && !isLineageStored && definition.RestoreSource != nil {
+			err = a.archive.PutDescriptor(definition) // No restored data may be restorable under the key hash of the bootstrap.
 		}
 		if err == nil && !isLineageStored {
 			err = a.archive.PutLineage(lineage)

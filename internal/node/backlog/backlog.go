@@ -23,6 +23,14 @@ type item struct {
 	isAwaited bool
 }
 
+// removePrefix frees the first count entries, so that LimitSize does not drop the others for their size.
+func (i *item) removePrefix(count int) {
+	for index := range count {
+		i.Size -= int64(i.Entries[index].GetSize())
+	}
+	i.After, i.Entries = i.Entries[count-1].Position(), slices.Clone(i.Entries[count:])
+}
+
 // Backlog is the unarchived entries of one node. The zero value is empty.
 type Backlog struct {
 	// items is oldest first.
@@ -101,7 +109,7 @@ func (b *Backlog) ApplyCursor(cursor wire.ArchiveCursor, now time.Duration) {
 			return true
 		}
 		if kept.claimedAt = now; count > 0 {
-			kept.After, kept.Entries = kept.Entries[count-1].Position(), kept.Entries[count:]
+			kept.removePrefix(count)
 		}
 		return false
 	})

@@ -30,9 +30,9 @@ func (b *Backlog) TakeRemovalRecords() (headers []*model.LogHeader) {
 func NewStartRecord() *model.LogHeader { return &model.LogHeader{Backlog: &model.BacklogHeader{}} }
 
 // EncodeRecords returns the records that keep items, a result of ListItems, in a side file.
-func EncodeRecords(items []replica.ReleasedEntries) (records []wal.Record) {
+func EncodeRecords(items []replica.ReleasedEntries, isFeed bool) (records []wal.Record) {
 	for _, kept := range items {
-		header := model.Append(nil, &model.LogHeader{Backlog: &model.BacklogHeader{Partition: kept.Partition, Last: getKey(&kept).last, After: &kept.After}})
+		header := model.Append(nil, &model.LogHeader{Backlog: &model.BacklogHeader{Partition: kept.Partition, Last: getKey(&kept).last, After: &kept.After, IsFeed: isFeed}})
 		var payload []byte
 		for index := range kept.Entries {
 			if payload = model.Append(payload, &kept.Entries[index]); len(payload) >= maxPayloadSize || index == len(kept.Entries)-1 {

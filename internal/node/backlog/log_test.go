@@ -12,7 +12,7 @@ import (
 func FuzzReplayReturnsTheStoredEntriesOrNone(f *testing.F) {
 	entry := model.Entry{Ballot: 1, Decree: 1, Key: []byte("key"), Value: []byte("value")}
 	entry.Digest = entry.ComputeDigest(7, model.Digest{})
-	record := EncodeRecords([]replica.ReleasedEntries{{Partition: 7, Entries: []model.Entry{entry}}})[0]
+	record := EncodeRecords([]replica.ReleasedEntries{{Partition: 7, Entries: []model.Entry{entry}}}, false)[0]
 	var header model.LogHeader
 	require.NoError(f, model.Decode(record.Header, &header))
 	replayPayload := func(payload []byte) []replica.ReleasedEntries {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
+	"github.com/pinecrest-freight/salvor/internal/storage/mergequeue"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 )
 
@@ -25,17 +26,61 @@ type mergeState struct {
 	nearlyFullUntil time.Duration
 	// lowSpaceUntil is when a follower's last report of low space expires.
 	lowSpaceUntil time.Duration
+	// followerSpace is the highest level that a follower has reported within lowSpaceTimeout before followerSpaceUntil.
+	followerSpace      mergequeue.Space
+	followerSpaceUntil time.Duration
 }
 
-// maybeStartCompaction starts the merge that is due, if any.
+// HasLowSpace reports whether a disk in the write set has low space.
+func (s *Scheduler) HasLowSpace() bool { return s.getSpace() != mergequeue.SpaceSufficient }
+
+// getSpace returns the state of the fullest disk in the write set.
+func (s *Scheduler) getSpace() mergequeue.Space {
+	now, space := s.env.Now(), s.env.Tables.GetSpace(s.replica.GetManifest())
+	if s.FindFullMember() != "" {
+		return mergequeue.SpaceExhausted
+	}
+	if now < s.merges.nearlyFullUntil {
+		space = max(space, mergequeue.SpaceCritical)
+	}
+	if now < s.merges.lowSpaceUntil {
+		space = max(space, mergequeue.SpaceLow)
+	}
+	if now < s.merges.followerSpaceUntil {
+		space = max(space, s.merges.followerSpace)
+	}
+	return space
+}
+
+// NoteSpaceLevel takes a follower's wire.Ack.SpaceLevel.
+func (s *Scheduler) NoteSpaceLevel(level uint8) {
+	state, space := &s.merges, min(mergequeue.Space(level), mergequeue.SpaceMinimal)
+	if now := s.env.Now(); space >= state.followerSpace || now >= state.followerSpaceUntil {
+		state.followerSpace, state.followerSpaceUntil = space, now+lowSpaceTimeout
+	}
+}
+
+// reportBacklog updates the node's merge queue, and returns the request of the next merge without its ID and Pinned.
+func (s *Scheduler) reportBacklog() engine.CompactionRequest {
+	request := engine.CompactionRequest{
+		Manifest: s.replica.GetManifest(), GarbageSize: max(s.GetGarbageSize(), s.getFlushedRewrittenSize()), Space: s.getSpace(),
+		Unfinished: s.merges.unfinished, ClusterTime: s.env.CommittedTime, IsCancelled: s.IsStopped,
+	}
+	s.env.Tables.Merges.SetBacklog(s.partition, request.GetBacklog())
+	return request
+}
+
+func (s *Scheduler) resumeMerges() {
+	s.merges.mayBeDue = true
+	s.AdvanceJobs()
+}
+
+// maybeStartCompaction starts the merge that is due, if any, or queues it.
 func (s *Scheduler) maybeStartCompaction() {
 	s.endExcessivePins()
-	request := engine.CompactionRequest{
-		Manifest: s.replica.GetManifest(), Pinned: s.listPinnedFiles(),
-		IsDiskFull:  s.FindFullMember() != "" || s.env.Now() < s.merges.nearlyFullUntil,
-		GarbageSize: max(s.GetGarbageSize(), s.getFlushedRewrittenSize()), Unfinished: s.merges.unfinished, ClusterTime: s.env.CommittedTime,
-	}
-	if !request.IsDue() {
+	request := s.reportBacklog()
+	request.Pinned = s.listPinnedFiles()
+	if !s.env.Tables.AdmitCompaction(s.partition, &request, s.resumeMerges) {
 		return
 	}
 	if s.mustAwaitOtherMerge() {
@@ -44,6 +89,7 @@ func (s *Scheduler) maybeStartCompaction() {
 	}
 	*s.turn = MergeTurn{s, s.env.Now() + mergeTurnTimeout}
 	s.compaction, request.ID = s.newJob()
+	request.LaterEntries = s.replica.GetEntriesThrough(s.replica.GetLastDecree())
 	s.env.Tables.Compact(s.partition, request, func(compaction table.Compaction, err error) {
 		if errors.Is(err, engine.ErrNoMergeSpace) {
 			s.compaction, s.merges.mayBeDue = nil, true

@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
+	"github.com/pinecrest-freight/salvor/internal/storage/mergequeue"
 )
 
 // The deletes that are kept for an absent copy may take 1/keptDeleteDivisor of the tables, or minKeptDeleteSize. Each counts
@@ -23,20 +24,17 @@ func (s *Scheduler) setDeleteRetention(request *engine.BuildRequest) {
 			request.KeepsDeletes = true
 		}
 	}
-	request.KeepsDeletes = request.KeepsDeletes && !s.isAnyMemberShortOfSpace()
+	request.KeepsDeletes = request.KeepsDeletes && s.getSpace() == mergequeue.SpaceSufficient
 }
 
 // estimateTombstoneSize returns the bytes of the tombstones that entries leave, at once or when they expire.
 func estimateTombstoneSize(entries []model.Entry) (size int64) {
 	for index := range entries {
-		if entry := &entries[index]; entry.Kind == model.EntryDelete || entry.ExpiresAt != 0 {
-			size += int64(len(entry.Key)) + tombstoneOverhead
+		for _, operation := range entries[index].Operations() {
+			if operation.Type == model.TypeNone || operation.ExpiresAt != 0 {
+				size += int64(len(operation.Key)) + tombstoneOverhead
+			}
 		}
 	}
 	return size
-}
-
-func (s *Scheduler) isAnyMemberShortOfSpace() bool {
-	merges := &s.merges
-	return s.env.Tables.IsSpaceLow(s.replica.GetManifest()) || s.FindFullMember() != "" || s.env.Now() < max(merges.lowSpaceUntil, merges.nearlyFullUntil)
 }

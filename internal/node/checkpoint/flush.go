@@ -34,6 +34,7 @@ func (s *Scheduler) StartFlush(base *model.Manifest) {
 	job, fileID := s.newJob()
 	request := s.replica.NewBuildRequest(base, fileID)
 	request.Pinned = s.listPinnedFiles()
+	request.DropsOrphans, request.LaterEntries = true, s.replica.GetEntriesThrough(s.replica.GetLastDecree())[len(request.Entries):]
 	s.setDeleteRetention(&request)
 	s.deletions.ApplyDeletions(&request)
 	job.base, s.flush = request.Base, job

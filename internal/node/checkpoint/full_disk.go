@@ -23,7 +23,7 @@ func (s *Scheduler) FindFullMember() string {
 const (
 	// mergeTurnTimeout is how long a merge that installs nothing delays those of the node's other primaries.
 	mergeTurnTimeout = 10 * time.Second
-	// nearlyFullDuration is how long merges still treat a disk as full. A reclamation of the log can lift a node just above its
+	// nearlyFullDuration is how long merges still treat a disk as almost full. A reclamation of the log can lift a node just above its
 	// reserve while the deletes that answer a refusal are being flushed.
 	nearlyFullDuration = time.Minute
 	// fullOfferTimeout is how long the output of a merge waits for a full follower, if a merge in steps is due instead.
@@ -121,13 +121,13 @@ func (s *Scheduler) tickFullDisk(now time.Duration) {
 		s.abandonCompaction()
 	}
 	switch unfinished := s.merges.unfinished; {
-	case job.compaction.GetUnfinishedMerge() != nil:
+	case job.compaction.IsUsualStep():
 	case !unfinished.AppliesTo(s.replica.GetManifest()):
 		if s.GetGarbageSize() > job.offer.Manifest.GetSize()/2 {
 			s.abandonCompaction()
 		}
 	case len(s.replica.GetManifest().Files) > len(unfinished.ListFiles()):
-		// The last step does not fit, and only a new merge includes the deletes that have been flushed since.
+		// The step does not fit, and only a new merge includes the deletes that have been flushed since.
 		s.merges.unfinished = nil
 		s.abandonCompaction()
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/component"
+	"github.com/pinecrest-freight/salvor/internal/storage/mergequeue"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 )
 
@@ -16,7 +17,9 @@ const (
 	// maxFetchGarbageSize is the space above twice the live data that a partition may take while a copy fetches it.
 	maxFetchGarbageSize = 1 << 30
 	// maxPinnedRunCount bounds the cost of a lookup, since each new primary and each fetch pins further runs.
-	maxPinnedRunCount   = 32
+	maxPinnedRunCount = 32
+	// Beyond it, an absent copy keeps the oldest keptRunCount runs. It left with about table.MaxRunCount at most.
+	keptRunCount        = maxPinnedRunCount / 2
 	fetchRequestTimeout = 10 * component.RetryInterval
 	// lowSpaceTimeout is how long a follower's report of low space holds. It repeats the report for each offer or checkpoint.
 	lowSpaceTimeout = time.Minute
@@ -85,13 +88,16 @@ func (s *Scheduler) PinCheckpoint(node model.NodeID, last model.Decree) *model.M
 	return known.manifest
 }
 
-// endExcessivePins ends each pin that exceeds its bound.
+// endExcessivePins narrows or ends each pin that exceeds its bound.
 func (s *Scheduler) endExcessivePins() {
 	pins := s.merges.pins
 	for index := range pins {
 		known := &pins[index]
 		if known.phase == pinFetching && s.env.Now() > known.requestedAt+fetchRequestTimeout {
 			known.phase = pinAbsent
+		}
+		if known.phase == pinAbsent && table.CountRuns(s.replica.GetManifest()) > maxPinnedRunCount {
+			known.manifest = &model.Manifest{Files: table.ListOldestRuns(known.manifest, keptRunCount)}
 		}
 		if s.isExcessive(known) {
 			known.phase, known.manifest = pinEnded, &model.Manifest{}
@@ -103,10 +109,14 @@ func (s *Scheduler) endExcessivePins() {
 // data moves at most twice that without any pin.
 func (s *Scheduler) isExcessive(known *pin) bool {
 	manifest, garbageSize := s.replica.GetManifest(), s.GetGarbageSize()
-	liveSize := manifest.GetSize() - garbageSize
+	liveSize, space := manifest.GetSize()-garbageSize, s.getSpace()
 	switch {
-	case table.CountRuns(manifest) > maxPinnedRunCount:
+	case known.phase == pinFetching && table.CountRuns(manifest) > maxPinnedRunCount:
 		return true
+	case known.phase == pinFetching && space < mergequeue.SpaceExhausted && !table.NeedsFullMerge(manifest, garbageSize):
+		return false // The copy would start again after each merge. Few are fetched at a time, so other partitions free the space.
+	case space >= mergequeue.SpaceCritical:
+		return table.NeedsFullMerge(manifest, space.GetGarbageWeight()*garbageSize)
 	case !table.NeedsFullMerge(manifest, garbageSize):
 		return false
 	case s.env.Tables.IsSpaceLow(manifest) || s.env.Now() < s.merges.lowSpaceUntil:
@@ -114,8 +124,15 @@ func (s *Scheduler) isExcessive(known *pin) bool {
 	case known.phase == pinFetching:
 		return garbageSize >= liveSize+maxFetchGarbageSize
 	default:
-		return garbageSize >= liveSize || 2*(manifest.GetSize()-known.manifest.GetSize()) >= liveSize
+		return 2*(manifest.GetSize()-known.manifest.GetSize()) >= liveSize || garbageSize >= liveSize && s.hasNewCopy(known)
 	}
+}
+
+// hasNewCopy reports whether a learner other than that of known would have to fetch the garbage that known keeps.
+func (s *Scheduler) hasNewCopy(known *pin) bool {
+	return slices.ContainsFunc(s.replica.GetRecord().Copies, func(holder model.Copy) bool {
+		return holder.Role == model.RoleLearner && holder.Node != known.node
+	})
 }
 
 // listPinnedFiles returns the tables that no merge may replace.

@@ -60,6 +60,7 @@ func NewScheduler(env *component.Shared, replica Primary, installer *install.Ins
 
 // Stop ends the primary role. The results of running jobs are then ignored.
 func (s *Scheduler) Stop() {
+	s.env.Tables.Merges.RemovePartition(s.partition)
 	if s.isStopped = true; s.turn.scheduler == s {
 		*s.turn = MergeTurn{}
 	}

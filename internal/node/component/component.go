@@ -31,6 +31,8 @@ type Shared struct {
 	IsolationTimeout time.Duration
 	// FullNodes is the newest wire.Assignment.FullNodes.
 	FullNodes []model.NodeID
+	// MemoryTableSize is the part of the setting memory_table_size for which the node has memory.
+	MemoryTableSize int64
 	// RestoreFlushSize is the size of entries from the archive at which an assembler writes a table.
 	RestoreFlushSize int64
 }

@@ -221,7 +221,8 @@ func (s *Set) NeedsDeletedRange(request *wire.Request) bool {
 				continue
 			}
 			if keys.Contains(request.Key) && !pending.sparesKey(block.File, request.Key) ||
-				request.Operation == wire.OperationScan && bytes.Compare(request.Key, keys.End) <= 0 {
+				request.Operation.HasTransaction() && keys.Overlaps(model.GetOwnedRange(request.Key)) ||
+				request.Operation == wire.OperationExport || request.Operation == wire.OperationScan && bytes.Compare(request.Key, keys.End) <= 0 {
 				return true
 			}
 		}

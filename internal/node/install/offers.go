@@ -9,6 +9,9 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
+// maxUnpacedMergeSize bounds the output of a merge that is fetched without a wait for the budget, like that of a flush.
+const maxUnpacedMergeSize = 8 << 20
+
 // FetchOffers starts to fetch the new offers, and forgets those that the primary no longer lists.
 func (i *Installer) FetchOffers(offers []wire.Offer, source model.NodeID) {
 	hasAbandoned := false
@@ -28,10 +31,13 @@ func (i *Installer) FetchOffers(offers []wire.Offer, source model.NodeID) {
 			continue
 		}
 		// The output of a merge has no position. Nothing waits for it, and the primary repeats its offer.
+		urgency := transfer.Checkpoint
 		if offer.Manifest.Position.Decree == 0 && !i.env.Tables.HasSpaceForMerge(i.env.Tables.CountMissingBytes(i.partition, offer.Manifest)) {
 			continue
+		} else if offer.Manifest.Position.Decree == 0 && offer.Manifest.GetSize() > maxUnpacedMergeSize {
+			urgency = transfer.MergedTables
 		}
-		fetch := i.startFetch(offer.Manifest, source, transfer.Checkpoint, func(fetch *tableFetch) {
+		fetch := i.startFetch(offer.Manifest, source, urgency, func(fetch *tableFetch) {
 			if fetch.done {
 				i.replica.HandleOfferFetched()
 			} else {

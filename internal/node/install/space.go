@@ -40,6 +40,6 @@ func (i *Installer) MustAwaitMerge(checkpoint *model.Manifest, liveSize int64) b
 		return liveSize < missingSize
 	}
 	mergedSize := liveSize * maxMergedPercent / 100
-	return checkpoint.GetSize() > 2*liveSize && missingSize > freedSize &&
+	return checkpoint.GetSize() > mergedSize && missingSize > freedSize &&
 		tables.HasSpaceForCatchUp(liveSize) && !tables.HasSpaceForCatchUp(missingSize-freedSize+mergedSize)
 }

@@ -105,7 +105,7 @@ func (r *Replica) maybeAskArchive(after, through model.Decree) {
 	}
 	state.isReading = true
 	r.env.ReadArchive(r.partition, state.donor, archive.DonationRequest{After: after, Through: through}, func(reply *wire.EntryReply, err error) {
-		r.env.Tables.PaceArchiveEntries(getEntriesSize(reply.Entries), r.installer.IsNewCopy() || r.grant.Second, func() {
+		r.env.Tables.PaceArchiveEntries(GetEntriesSize(reply.Entries), r.installer.IsNewCopy() || r.grant.Second, func() {
 			if state.isReading = false; r.assembly == assembly && !assembly.complete {
 				r.handleArchiveReply(reply, err)
 			}
@@ -113,7 +113,8 @@ func (r *Replica) maybeAskArchive(after, through model.Decree) {
 	})
 }
 
-func getEntriesSize(entries []model.Entry) (size int64) {
+// GetEntriesSize approximates the memory of entries.
+func GetEntriesSize(entries []model.Entry) (size int64) {
 	for index := range entries {
 		size += getEntrySize(&entries[index])
 	}

@@ -39,6 +39,7 @@ type catchUpState struct {
 	roundStartedAt        time.Duration
 	// hasConverged is set if the previous round began with no unsent entry, and was short.
 	hasConverged bool
+	window       learnerWindow
 }
 
 func (s *catchUpState) noteCheckpoint(sent model.Decree, checkpoint *model.Manifest) {
@@ -75,14 +76,30 @@ func (r *Replica) getSendableSize(follower *progress) int64 {
 	if follower.isAwaited() {
 		return backupWindow - inFlightSize
 	}
-	state, window := &follower.catchUp, r.limitWindow(learnerWindow)
+	state, window := &follower.catchUp, r.limitWindow(follower.catchUp.window.getSize())
+	if follower.isSendDelayed {
+		window = 0
+	}
 	roundSize := window + catchUpFactor*r.getStreamSize(follower, state.roundLogEnd, r.GetLastDecree())
 	return max(window-inFlightSize, min(roundSize-r.getStreamSize(follower, state.roundEnd, follower.sent), backupWindow-inFlightSize))
+}
+
+// delayFlush sets isDelayed for delay, and then has the replica flushed.
+func (r *Replica) delayFlush(isDelayed *bool, delay time.Duration) {
+	if delay == 0 || *isDelayed {
+		return
+	}
+	*isDelayed = true
+	r.env.Tables.Host.RunAfter(delay, func() {
+		*isDelayed = false
+		r.env.ScheduleFlush(r)
+	})
 }
 
 // advanceCatchUpRound follows each Ack of a learner that is not awaited. isRestarted tells that its stream starts over.
 func (r *Replica) advanceCatchUpRound(follower *progress, isRestarted bool) {
 	state, now := &follower.catchUp, r.env.Now()
+	state.window.endSample(follower.prepared, now)
 	if !isRestarted && follower.prepared < state.roundEnd {
 		return
 	}

@@ -21,8 +21,10 @@ func (r *Replica) newContradiction(index int) *model.Contradiction {
 	keySize := 0
 	for _, entry := range r.log.entries[max(index, 0):] {
 		found.ToTime = entry.Time
-		if entry.IsWrite() && len(found.Keys) < maxEvidenceKeys && keySize+len(entry.Key) <= maxContradictionKeySize {
-			found.Keys, keySize = append(found.Keys, entry.Key), keySize+len(entry.Key)
+		for key := range entry.UserKeys() {
+			if len(found.Keys) < maxEvidenceKeys && keySize+len(key) <= maxContradictionKeySize {
+				found.Keys, keySize = append(found.Keys, key), keySize+len(key)
+			}
 		}
 	}
 	return found

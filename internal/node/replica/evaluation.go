@@ -19,13 +19,19 @@ func (r *Replica) evaluateWrite(write *waitingWrite) {
 			func() { r.advanceWrite(&waiting) }, func(refusal wire.Response) { r.refuseWrite(&waiting, refusal) })
 	case outcome == kv.OutcomeRefused:
 		r.refuseWrite(write, result.Response)
-	case outcome == kv.OutcomeUnchanged && write.mayBeRevived:
+	case (outcome == kv.OutcomeUnchanged || outcome == kv.OutcomeConfirmation) && write.mayBeRevived:
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the seal that voids an earlier attempt is not on two disks yet"})
 	case outcome == kv.OutcomeUnchanged:
+		if result.Response.Status != wire.StatusOK {
+			result.Response.Finding = write.finding
+		}
 		r.finishRead(write.caller, r.grantBallot, result.Barrier, result.Response, nil)
+	case outcome == kv.OutcomeSet && write.Entry.Kind == model.EntryTransaction && r.CheckSpace().Status != wire.StatusOK:
+		r.refuseWrite(write, r.CheckSpace())
 	case outcome == kv.OutcomeDelete && !r.primary.checkpoints.AdmitDelete(len(write.Entry.Key), result.StoredSize):
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the disks are full, and a merge must first apply the earlier deletes"})
-	case outcome == kv.OutcomeRewrite && !r.primary.checkpoints.AdmitRewrite(len(write.Entry.Key)+result.StoredSize):
+	case (outcome == kv.OutcomeRewrite || outcome == kv.OutcomeConfirmation) &&
+		!r.primary.checkpoints.AdmitRewrite(len(write.Entry.Key)+result.StoredSize):
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the disks are full, and a merge must first free the values of earlier expiries or deletes"})
 	default:
 		if write.caller.Size += result.AddedSize; result.AddedSize > 0 && !r.env.AddPendingBytes(result.AddedSize) {
@@ -33,9 +39,23 @@ func (r *Replica) evaluateWrite(write *waitingWrite) {
 			return
 		}
 		write.Entry = r.log.cloneEntry(&write.Entry)
-		if decree := r.appendWrite(write); result.StoredExpiry != 0 {
+		if outcome == kv.OutcomeConfirmation {
+			r.finishRead(write.caller, r.grantBallot, r.appendAdmittedEntry(&write.Entry), result.Response, nil)
+		} else if decree := r.appendWrite(write); result.StoredExpiry != 0 {
 			r.primary.writes.expiryBarrier = decree
 		}
+	}
+}
+
+// CheckSpace returns the refusal of a write that adds a value, or a response with wire.StatusOK.
+func (r *Replica) CheckSpace() wire.Response {
+	switch member := r.FindFullMember(); {
+	case member != "":
+		return wire.Response{Status: wire.StatusReadOnly, Detail: "the disk of " + member + " is full; delete keys, or add disk space"}
+	case !r.env.Tables.Merges.AdmitsWrites(r.partition, r.env.Now()):
+		return wire.Response{Status: wire.StatusTryAgain, Overloaded: true, Detail: "the node is overloaded: its merges lag, and disk space is low"}
+	default:
+		return wire.Response{}
 	}
 }
 

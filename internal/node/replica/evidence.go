@@ -49,20 +49,36 @@ func (r *Replica) GetEvidence(epoch model.Epoch, member model.Member) model.Evid
 			evidence.Spans, last = append(evidence.Spans, model.Span{First: entry.Decree, Damaged: damaged}), last+1
 		}
 		evidence.Spans[last].Last, evidence.Spans[last].Time = entry.Position(), entry.Time
-		if damaged && entry.IsWrite() && len(evidence.Keys) < maxEvidenceKeys {
-			evidence.Keys = append(evidence.Keys, model.KnownKey{Ballot: entry.Ballot, Decree: entry.Decree, Key: entry.Key})
+		if damaged {
+			evidence.Keys = appendKnownKeys(evidence.Keys, entry)
 		}
 	}
 	evidence.IsUnprepared = r.prepared < min(evidence.GetPrepared().Decree, log.getIntactEnd())
 	return evidence
 }
 
-// listReportedBlocks returns the lost blocks of the checkpoint, and those of the install that is about to replace it.
+// appendKnownKeys adds all keys of entry or none, because a report takes those of one decree to be complete.
+func appendKnownKeys(keys []model.KnownKey, entry *model.Entry) []model.KnownKey {
+	count := len(keys)
+	for key := range entry.UserKeys() {
+		if len(keys) == maxEvidenceKeys {
+			return keys[:count]
+		}
+		keys = append(keys, model.KnownKey{Ballot: entry.Ballot, Decree: entry.Decree, Key: key})
+	}
+	return keys
+}
+
+// listReportedBlocks returns the lost blocks of the checkpoint, and those of the install that is about to replace it. Their ranges
+// include the users' keys that they affect.
 func (r *Replica) listReportedBlocks() []model.LostBlock {
-	lost := r.getLostBlocks()
+	lost, newest := r.getLostBlocks(), r.log.manifest
 	if installed := r.installer.FindCommittedInstall(); installed != nil && r.assembly == nil {
-		lost = append(lost, r.env.Tables.GetLostBlocks(r.partition, installed)...)
+		lost, newest = append(lost, r.env.Tables.GetLostBlocks(r.partition, installed)...), installed
 		slices.SortStableFunc(lost, model.LostBlock.Compare)
+	}
+	for index := 0; newest.HasElements && index < len(lost); index++ {
+		lost[index].Keys = newest.FindAffectedKeys(lost[index].Keys)
 	}
 	return slices.CompactFunc(lost, func(a, b model.LostBlock) bool { return a.Compare(b) == 0 })
 }

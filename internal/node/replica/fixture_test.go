@@ -81,6 +81,7 @@ func (h *testHost) StoreContradiction(found *model.Contradiction, done func()) {
 func (h *testHost) RaiseLastingAlarm(_ model.PartitionID, text string) { h.RaiseAlarm(text) }
 
 func (h *testHost) RaiseAlarm(text string)                          { h.alarms = append(h.alarms, text) }
+func (h *testHost) HasLostHolders() bool                            { return false }
 func (h *testHost) IsIsolated() bool                                { return h.isIsolated }
 func (h *testHost) HasLease() bool                                  { return h.hasLease }
 func (*testHost) WatchPeer(model.NodeID)                            {}

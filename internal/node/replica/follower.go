@@ -17,6 +17,11 @@ type followerState struct {
 	pending bool
 	// acknowledged is the Prepared of the last Ack.
 	acknowledged model.Decree
+	// liveSize is the last wire.Prepare.LiveSize, or 0.
+	liveSize int64
+	// isNewCopy is set for a learner that began with an empty log. While it lacks committed entries, a fixed rate of the
+	// rebuild sets isAckDelayed. A primary that awaits it sends those entries without an Ack, so no commit is delayed.
+	isNewCopy, isAckDelayed bool
 }
 
 func (r *Replica) becomeFollower() {
@@ -26,6 +31,7 @@ func (r *Replica) becomeFollower() {
 		r.tailEpoch = r.env.Identity.TailEpoch
 		r.saveState()
 		r.follower.grantLSN = r.stateLSN
+		r.follower.isNewCopy = r.GetLastDecree() == 0
 	}
 	r.installer.ApplyInstalls() // The end of the previous role cancelled the fetch of a committed install.
 	r.requestResend()
@@ -54,6 +60,9 @@ func (r *Replica) sendAck() {
 	if !follower.pending || r.durableLSN < follower.grantLSN {
 		return
 	}
+	if follower.isAckDelayed {
+		return
+	}
 	ack := follower.next
 	ack.Partition, ack.Ballot, ack.Prepared, ack.Received = r.partition, r.grantBallot, r.prepared, r.log.getIntactEnd()
 	ack.Since, ack.DamagedThrough = r.grant.Since, r.log.getDamagedThrough()
@@ -75,9 +84,12 @@ func (r *Replica) HandlePrepare(from model.NodeID, run model.RunID, prepare *wir
 	if follower == nil || prepare.Ballot != r.grantBallot || from != follower.primary.Node || run != follower.primary.Run {
 		return
 	}
-	if prepare.Check > follower.next.Check {
+	if prepare.Check > follower.next.Check && !r.env.HasLostHolders() {
 		follower.next.Check = prepare.Check
 		r.forceAck()
+	}
+	if prepare.LiveSize > 0 {
+		follower.liveSize = prepare.LiveSize
 	}
 	if !r.env.HasSpace() {
 		return
@@ -109,6 +121,12 @@ func (r *Replica) HandlePrepare(from model.NodeID, run model.RunID, prepare *wir
 	result := r.acceptEntries(entries)
 	if r.grant.Role == model.RoleLearner {
 		r.countAccepted(r.record.FindServer().Node, result)
+	}
+	if follower.isNewCopy && r.log.getIntactEnd() < prepare.Committed {
+		r.delayFlush(&follower.isAckDelayed, r.env.Tables.ChargeReceivedEntries(result.size))
+	} else if follower.isAckDelayed {
+		follower.isAckDelayed = false
+		r.scheduleAck()
 	}
 	if result.diverged != 0 {
 		if r.grant.Role == model.RoleBackup {

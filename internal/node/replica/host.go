@@ -50,6 +50,8 @@ type Host interface {
 	HasLease() bool
 	// IsIsolated reports whether the isolation timeout has passed since the last renewal.
 	IsIsolated() bool
+	// HasLostHolders reports whether the node has had neither a lease nor enough mark holders for model.HolderPingTimeout.
+	HasLostHolders() bool
 
 	// RaiseAlarm reports, until the run ends, a refused entry or the extent of an approved loss.
 	RaiseAlarm(text string)
@@ -68,6 +70,7 @@ type Environment struct {
 	// StallTimeout is how long a primary waits for a follower's progress before it asks to drop it.
 	StallTimeout time.Duration
 	// LastCommitDuration is how long the node's last group commit was awaited, in whole ticks and with an upper bound.
+	// It decays while the log is idle.
 	LastCommitDuration time.Duration
 
 	// Confirmed is the revision of the newest confirmed assignment. IsUnconfirmed is set from a later one until the node has synced
@@ -101,9 +104,12 @@ type Caller struct {
 	Connection uint64
 	ID         uint64
 	// Size is the request's share of the node's bound on pending bytes.
-	Size int
-	// SampledAt is the arrival time of a write whose latency the node measures, and otherwise 0.
-	SampledAt  time.Duration
-	Partition  model.PartitionID
+	Size      int
+	ArrivedAt time.Duration
+	Key       []byte
+	Partition model.PartitionID
+	Operation wire.Operation
+	// IsSampled is set for a write whose latency paces the background work.
+	IsSampled  bool
 	expiryWait kv.ExpiryWait
 }

@@ -14,11 +14,11 @@ import (
 )
 
 const (
-	// backupWindow and learnerWindow bound the bytes of entries in flight to one follower. New writes widen the second.
-	backupWindow  = 4 << 20
-	learnerWindow = 256 << 10
-	// nearlyCurrentSize is the lag in bytes below which a primary starts to wait for a learner.
-	nearlyCurrentSize = 256 << 10
+	// backupWindow bounds the bytes of entries in flight to one follower.
+	backupWindow = 4 << 20
+	// maxPrepareSize bounds the entries of one Prepare. A follower advances only by whole messages, so on a slow link a window
+	// in one message would look like a stall.
+	maxPrepareSize = 32 << 10
 	// probesPerStallTimeout spaces the probes of a follower that commits wait for.
 	probesPerStallTimeout = 3
 	// overdueDelay is the wait for a follower after which the node probes it.
@@ -84,6 +84,7 @@ func (r *Replica) sendPrepare(follower *progress, prepare wire.Prepare, size int
 	prepare.Partition, prepare.Ballot, prepare.Committed, prepare.Check = r.partition, r.grantBallot, r.committed, r.primary.reads.check
 	if follower.isAwaited() && (follower.offersChanged || prepare.Probe) {
 		prepare.Offers = r.primary.checkpoints.ListOffers()
+		prepare.LiveSize = cmp.Or(prepare.LiveSize, r.EstimateLiveSize())
 	}
 	follower.sentCommitted, follower.sentCheck, follower.offersChanged = r.committed, prepare.Check, false
 	for _, offer := range prepare.Offers {
@@ -121,6 +122,12 @@ func (r *Replica) sendEntries(follower *progress, through model.Decree, maxSize 
 		follower.sent = entries[len(entries)-1].Decree
 		size := source.getSize(after, follower.sent)
 		r.sendPrepare(follower, wire.Prepare{Entries: entries}, size)
+		if !follower.isAwaited() {
+			follower.catchUp.window.startSample(follower.sent, r.env.Now())
+		}
+		if follower.isNewCopy && !follower.isAwaited() {
+			r.delayFlush(&follower.isSendDelayed, r.env.Tables.ChargeSentEntries(size))
+		}
 	}
 }
 
@@ -129,10 +136,17 @@ func (r *Replica) limitWindow(size int64) int64 { return min(size, cmp.Or(r.env.
 func (r *Replica) sendPrepares() {
 	r.primary.reads.startCheck()
 	last := r.log.getLast().Decree
-	for _, follower := range r.primary.followers {
-		if follower.isReplicating() && follower.sent < last {
-			r.sendEntries(follower, last, r.getSendableSize(follower))
+	for hasMore := true; hasMore; {
+		hasMore = false
+		for _, follower := range r.primary.followers {
+			if sent := follower.sent; follower.isReplicating() && sent < last {
+				size := r.getSendableSize(follower)
+				r.sendEntries(follower, last, min(size, maxPrepareSize))
+				hasMore = hasMore || size > maxPrepareSize && sent < follower.sent && follower.sent < last
+			}
 		}
+	}
+	for _, follower := range r.primary.followers {
 		if follower.isAwaited() && (follower.offersChanged || follower.sentCheck < r.primary.reads.check) {
 			r.sendPrepare(follower, wire.Prepare{}, 0)
 		}
@@ -151,6 +165,7 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 		return
 	}
 	follower := r.primary.followers[index]
+	follower.isNewCopy = follower.isNewCopy || !follower.hasAcknowledged && ack.Received == 0
 	follower.hasAcknowledged = true
 	if ack.Prepared > follower.prepared || ack.Check > follower.check {
 		follower.advancedAt = r.env.Now()
@@ -170,7 +185,7 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 		follower.sent, follower.stream = ack.Received, streamReplicating
 		if ack.DamagedThrough != 0 {
 			follower.stream = streamProbing
-			r.sendEntries(follower, ack.DamagedThrough, learnerWindow)
+			r.sendEntries(follower, ack.DamagedThrough, maxLearnerWindow)
 		}
 	}
 	if !follower.isAwaited() {
@@ -190,6 +205,9 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 	if ack.LowSpace {
 		r.primary.checkpoints.NoteLowSpace()
 	}
+	if ack.SpaceLevel != 0 {
+		r.primary.checkpoints.NoteSpaceLevel(ack.SpaceLevel)
+	}
 	if ack.Flush {
 		r.RequestCheckpoint()
 	}
@@ -205,7 +223,7 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 // only then does it know whether it has the space for the tables.
 func (r *Replica) isNearlyCurrent(follower *progress) bool {
 	return follower.isReplicating() && follower.prepared >= r.log.getBase() && follower.prepared >= r.installer.GetMergeDecree() &&
-		(follower.catchUp.hasConverged || r.log.getSize(follower.prepared, r.committed) < r.limitWindow(nearlyCurrentSize))
+		(follower.catchUp.hasConverged || r.log.getSize(follower.prepared, r.committed) < r.limitWindow(follower.catchUp.window.getSize()))
 }
 
 // isPromotable reports whether follower is a learner that holds every committed entry, and will hold

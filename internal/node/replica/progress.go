@@ -43,6 +43,8 @@ type progress struct {
 	fetched       []uint64
 	// hasAcknowledged is set by the first Ack, which shows that the follower has synced a record of this ballot.
 	hasAcknowledged bool
+	// isNewCopy is set if that Ack showed an empty log. A fixed rate of the rebuild then sets isSendDelayed after each window.
+	isNewCopy, isSendDelayed bool
 	// advancedAt is when the follower last advanced or had nothing to do. probedAt is the last probe.
 	advancedAt, probedAt time.Duration
 	// keptUpAt is when the follower last had prepared as much as the primary. A delay that both have is no fault of the follower.

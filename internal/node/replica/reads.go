@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/kv"
+	"github.com/pinecrest-freight/salvor/internal/kv/transaction"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
@@ -133,6 +134,9 @@ func (r *Replica) handleReadError(err error) wire.Response {
 		}
 		return wire.Response{Status: wire.StatusDamaged, Detail: err.Error()}
 	}
+	if errors.Is(err, transaction.ErrReadLimit) {
+		return wire.Response{Status: wire.StatusInvalid, Detail: err.Error()}
+	}
 	if !errors.Is(err, engine.ErrOverloaded) && !errors.Is(err, errStaleDamage) {
 		r.env.ReportError(r.partition, err)
 	}
@@ -150,7 +154,7 @@ func (r *Replica) expireReads(now time.Duration) {
 // releaseReads answers the reads whose check every awaited follower has echoed.
 func (r *Replica) releaseReads() {
 	reads := &r.primary.reads
-	if len(reads.unconfirmed) == 0 || r.env.IsIsolated() {
+	if len(reads.unconfirmed) == 0 || r.env.IsIsolated() || r.env.HasLostHolders() {
 		return
 	}
 	confirmed := reads.check

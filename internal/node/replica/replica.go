@@ -11,6 +11,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/node/install"
 	"github.com/pinecrest-freight/salvor/internal/node/lostblocks"
 	"github.com/pinecrest-freight/salvor/internal/node/receipts"
+	"github.com/pinecrest-freight/salvor/internal/node/snapshots"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -70,6 +71,8 @@ type Replica struct {
 	// lostWrites awaits quarantineLostWrites.
 	lostWrites []lostWrite
 	outcomes   outcomeState
+	lossMark   lossMark
+	snapshots  snapshots.Set
 }
 
 // New returns an empty replica.

@@ -16,8 +16,8 @@ const (
 	stallSyncCount = 3
 	// fetchSyncCount is that number for the tables of a flush, which are read, created, written, synced and renamed.
 	fetchSyncCount = 10
-	// syncDecayDivisor is the time in which syncTimer.peak falls by one unit of time.
-	syncDecayDivisor = 8
+	// SyncDecayDivisor is the time in which a remembered sync wait falls by one unit of time.
+	SyncDecayDivisor = 8
 )
 
 // syncTimer measures how long a primary's entries wait for its own prepared point to advance.
@@ -38,6 +38,6 @@ func (r *Replica) updateSyncWait(now time.Duration) time.Duration {
 		timer.wait = 0
 	}
 	timer.prepared, timer.tickedAt = r.prepared, now
-	timer.peak = max(timer.peak-elapsed/syncDecayDivisor, min(timer.wait, r.env.StallTimeout))
+	timer.peak = max(timer.peak-elapsed/SyncDecayDivisor, min(timer.wait, r.env.StallTimeout))
 	return max(timer.peak, r.env.LastCommitDuration)
 }

@@ -11,7 +11,7 @@ import (
 type Verification struct {
 	// IsLogVerified is set once a pass over the node's log has found no bad sector.
 	IsLogVerified bool
-	// Files holds the tables in which a pass has found no bad block.
+	// Files holds the tables in which a pass has found no bad block. An earlier scrub never counts: a sector can go bad after it.
 	Files map[model.FileID]bool
 
 	// epoch is the Record.Verification that this one answers.
@@ -36,21 +36,25 @@ func (r *Replica) GetPendingVerification() *Verification {
 	return r.verification
 }
 
-// FindUnverifiedFile returns a table of the current checkpoint that the verification has not read, or nil. The
+// ListUnverifiedFiles returns the tables of the current checkpoint that the verification has not passed. The
 // oldest comes first, because a merge replaces it last.
-func (r *Replica) FindUnverifiedFile() *model.TableFile {
-	scope := r.record.VerificationFiles
-	for index, file := range slices.Backward(r.log.manifest.Files) {
-		if !r.verification.Files[file.ID] && (len(scope) == 0 || slices.Contains(scope, file.ID)) {
-			return &r.log.manifest.Files[index]
+func (r *Replica) ListUnverifiedFiles() (files []model.TableFile) {
+	for _, file := range slices.Backward(r.log.manifest.Files) {
+		if r.awaitsVerification(file) {
+			files = append(files, file)
 		}
 	}
-	return nil
+	return files
+}
+
+func (r *Replica) awaitsVerification(file model.TableFile) bool {
+	scope := r.record.VerificationFiles
+	return !r.verification.Files[file.ID] && (len(scope) == 0 || slices.Contains(scope, file.ID))
 }
 
 // isVerified reports whether the verification covers everything that the replica now consists of.
 func (r *Replica) isVerified() bool {
-	return r.verification != nil && r.verification.IsLogVerified && r.FindUnverifiedFile() == nil &&
+	return r.verification != nil && r.verification.IsLogVerified && !slices.ContainsFunc(r.log.manifest.Files, r.awaitsVerification) &&
 		!r.damage.HasLostBlocks() && len(r.log.damaged) == 0
 }
 

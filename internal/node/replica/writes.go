@@ -61,10 +61,14 @@ func (r *Replica) HandleRequest(caller Caller, request *wire.Request) {
 		r.RefuseNewWork(caller, request, wire.Response{
 			Status: wire.StatusUnavailable, Detail: "the partition lacks committed writes, and awaits the approval of that loss",
 		})
+	case r.hasUnstoredApproval():
+		r.RefuseNewWork(caller, request, wire.Response{Status: wire.StatusUnavailable, Detail: unconfirmedDetail})
 	case r.deletions.NeedsDeletedRange(request):
-		r.RefuseNewWork(caller, request, wire.Response{
-			Status: wire.StatusTryAgain, Detail: "the replica is fetching the tables that apply an approved loss",
-		})
+		r.RefuseNewWork(caller, request, wire.Response{Status: wire.StatusTryAgain, Detail: kv.ErrUndecided.Error()})
+	case request.Operation == wire.OperationQuery:
+		r.startQuery(caller, request)
+	case request.Operation == wire.OperationExport:
+		r.startExport(caller, request)
 	case !request.Operation.IsWrite():
 		r.startRead(caller, request)
 	case r.primary == nil:
@@ -147,9 +151,15 @@ func (w *waitingWrite) hasExpired(now time.Duration) bool { return int64(now) >=
 
 // appendWrite gives the final entry of write its decree.
 func (r *Replica) appendWrite(write *waitingWrite) model.Decree {
-	queue, decree := &r.primary.writes, r.assignDecree(write.Entry)
+	queue, decree := &r.primary.writes, r.appendAdmittedEntry(&write.Entry)
 	queue.pending = append(queue.pending, pendingWrite{write.caller, r.grantBallot, decree, write.Entry.Existed, write.Entry.Previous})
-	queue.admission.AddWrite(decree, getEntrySize(&write.Entry), r.env.Now())
+	return decree
+}
+
+func (r *Replica) appendAdmittedEntry(entry *model.Entry) model.Decree {
+	decree := r.assignDecree(*entry)
+	r.env.Tables.Merges.AddWrite(int64(len(entry.Key)+len(entry.Value)), r.env.Now())
+	r.primary.writes.admission.AddWrite(decree, getEntrySize(entry), r.env.Now())
 	return decree
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/network/discovery"
 	"github.com/pinecrest-freight/salvor/internal/network/resolver"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 )
@@ -41,8 +42,15 @@ func (e waitError) Error() string { return string(e) }
 
 func (waitError) Unwrap() error { return ErrNoLeader }
 
-// ClusterHeader is the HTTP header with the caller's cluster ID. A member of another cluster answers 421.
-const ClusterHeader = "Salvor-Cluster"
+// statusError is a failure without an api.Error.
+type statusError struct {
+	statusCode int
+	path       string
+}
+
+func (e statusError) Error() string {
+	return fmt.Sprintf("unexpected HTTP status %d for %s", e.statusCode, e.path)
+}
 
 // errWrongPeer marks an address at which no member of the cluster listens. A retry would not help.
 var errWrongPeer = errors.New("not a member of this cluster")
@@ -52,6 +60,8 @@ var errAwaitsNodes = errors.New("the new leader does not know yet which nodes ar
 
 const (
 	retryInterval = 50 * time.Millisecond
+	// searchDelay is how long the known members may take to answer before others are sought.
+	searchDelay = 200 * time.Millisecond
 	// nodeDialTimeout ends a dial or a handshake that outlasts its request.
 	nodeDialTimeout  = 2 * time.Second
 	maxErrorBodySize = 64 << 10
@@ -75,6 +85,7 @@ type Client struct {
 
 	cluster    *config.Cluster
 	credential *credentials.Credential
+	directory  *discovery.Directory
 	// transport reaches the members, and nodeTransport the nodes.
 	transport, nodeTransport *http.Transport
 }
@@ -89,6 +100,7 @@ func OpenClient(cluster *config.Cluster, credentialFile string) (*Client, error)
 	client := NewClient(cluster)
 	if credential != nil {
 		client.CredentialName, client.credential = credential.Name, credential
+		client.directory = discovery.NewDirectory(cluster, credential)
 		client.transport.DialTLSContext = newTLSDial(credential, credentials.RoleMeta, client.ElectionTimeout)
 		client.nodeTransport.DialTLSContext = newTLSDial(credential, credentials.RoleNode, nodeDialTimeout)
 	}
@@ -130,6 +142,7 @@ func NewClient(cluster *config.Cluster) *Client {
 		StallTimeout:    30 * time.Second,
 		ReadOnlyTimeout: 10 * time.Second,
 		cluster:         cluster,
+		directory:       discovery.NewDirectory(cluster, nil),
 		transport:       &http.Transport{IdleConnTimeout: 5 * time.Second, DialContext: newDial(0)},
 		nodeTransport: &http.Transport{
 			DisableKeepAlives: true, DialContext: newDial(nodeDialTimeout), TLSHandshakeTimeout: nodeDialTimeout,
@@ -165,16 +178,36 @@ func callMembers[Response any](ctx context.Context, c *Client, path string, requ
 		body   []byte
 		err    error
 	}
-	results := make(chan result, len(c.cluster.Metas))
-	for _, member := range c.cluster.Metas {
-		go func() {
-			response, err := c.postWithRetries(callContext, member, path, body)
-			results <- result{member, response, err}
-		}()
-	}
+	go func() {
+		for delay := searchDelay; sleep.ForDuration(callContext, delay) == nil; delay = discovery.SearchInterval {
+			c.directory.Search(callContext)
+		}
+	}()
+	results, returned := make(chan result), make(chan struct{})
+	defer close(returned)
+	var asked []config.Meta
 	var failures []string
-	for range c.cluster.Metas {
-		result := <-results
+	for len(asked) == 0 || len(failures) < len(asked) {
+		_, changed := c.directory.GetList()
+		for _, member := range c.directory.ListEndpoints() {
+			if slices.Contains(asked, member) {
+				continue
+			}
+			asked = append(asked, member)
+			go func() {
+				response, err := c.postWithRetries(callContext, member, path, body)
+				select {
+				case results <- result{member, response, err}:
+				case <-returned:
+				}
+			}()
+		}
+		var result result
+		select {
+		case result = <-results:
+		case <-changed:
+			continue
+		}
 		if result.err == nil {
 			response := new(Response)
 			if err := json.Unmarshal(result.body, response); err != nil {
@@ -192,7 +225,7 @@ func callMembers[Response any](ctx context.Context, c *Client, path string, requ
 	}
 	slices.Sort(failures)
 	return nil, fmt.Errorf("%w; %d of the %d members must be running and connected, on their current disks; `salvor status` says what is missing:\n  %s",
-		ErrNoLeader, len(failures)/2+1, len(failures), strings.Join(failures, "\n  "))
+		ErrNoLeader, c.GetCluster().GetQuorumSize(), len(c.GetCluster().ListVoters()), strings.Join(failures, "\n  "))
 }
 
 func isRefusal(err error) bool {
@@ -227,7 +260,7 @@ func (c *Client) newRequest(ctx context.Context, address, path string, body []by
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	request.Header.Set(ClusterHeader, c.cluster.ID)
+	request.Header.Set(api.ClusterHeader, c.cluster.ID)
 	return request, nil
 }
 
@@ -263,7 +296,7 @@ func (c *Client) postRequest(ctx context.Context, member config.Meta, path strin
 func decodeFailure(response *http.Response, path string) error {
 	var failure api.Error
 	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBodySize)).Decode(&failure) != nil || failure.Message == "" {
-		return fmt.Errorf("unexpected HTTP status %d for %s", response.StatusCode, path)
+		return statusError{response.StatusCode, path}
 	}
 	if response.StatusCode == http.StatusMisdirectedRequest {
 		return fmt.Errorf("%w: %s", errWrongPeer, failure.Message)

@@ -74,12 +74,13 @@ func (c *Client) streamDiagnosis(ctx context.Context, leader string, request api
 }
 
 func (c *Client) requestDiagnosis(ctx context.Context, member string, parameters api.Request) (*http.Response, error) {
-	index, _ := c.cluster.FindMeta(member) // An unknown name selects the first member, which declines unless it leads.
+	cluster := c.GetCluster()
+	index, _ := cluster.FindMeta(member) // An unknown name selects the first member, which declines unless it leads.
 	body, err := json.Marshal(parameters)
 	if err != nil {
 		return nil, err
 	}
-	request, err := c.newRequest(ctx, c.cluster.Metas[index].AdminAddress, api.PathDiagnose, body)
+	request, err := c.newRequest(ctx, cluster.Metas[index].AdminAddress, api.PathDiagnose, body)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,26 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/network/resolver"
 )
 
+// GetCluster returns the cluster file, with the newest members that the client has learned.
+func (c *Client) GetCluster() *config.Cluster { return c.cluster.WithMetas(c.directory.ListMembers()) }
+
+// SearchMembers asks some processes for the members, for at most timeout. It needs no quorum.
+func (c *Client) SearchMembers(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	c.directory.Search(ctx)
+}
+
+// AddMember starts or follows the admission of member.
+func (c *Client) AddMember(ctx context.Context, member config.Meta) (*api.MemberChange, error) {
+	return callLeader[api.MemberChange](ctx, c, api.PathAddMember, api.Request{Member: &member})
+}
+
+// RemoveMember returns once no member has the given name.
+func (c *Client) RemoveMember(ctx context.Context, name string) (*api.MemberChange, error) {
+	return callLeader[api.MemberChange](ctx, c, api.PathRemoveMember, api.Request{Name: name})
+}
+
 // GetMemberReport asks one member, once.
 func (c *Client) GetMemberReport(ctx context.Context, member config.Meta, timeout time.Duration) (*api.MemberReport, error) {
 	body, err := c.askProcess(ctx, c.transport, member.AdminAddress, api.PathMember, api.Request{}, timeout)

@@ -40,14 +40,16 @@ type CredentialReport struct {
 	Failure string `json:"failure,omitempty"`
 }
 
-// ListCredentialReports asks every member and node of the cluster file, once.
+// ListCredentialReports asks every member, and every node of the cluster file, once.
 func (c *Client) ListCredentialReports(ctx context.Context) []CredentialReport {
-	return c.collectCredentialReports(ctx, c.cluster.Metas, c.cluster.Nodes, PathCredentials, api.Request{})
+	c.SearchMembers(ctx, memberReportTimeout)
+	return c.collectCredentialReports(ctx, c.directory.ListMembers(), c.cluster.Nodes, PathCredentials, api.Request{})
 }
 
-// Revoke sends revocation to every member and node of the cluster file, once. Those without an Error have stored it.
+// Revoke sends revocation to every member, and every node of the cluster file, once. Those without an Error have stored it.
 func (c *Client) Revoke(ctx context.Context, revocation wire.Revocation) []CredentialReport {
-	return c.collectCredentialReports(ctx, c.cluster.Metas, c.cluster.Nodes, PathRevoke, api.Request{Revocation: revocation})
+	c.SearchMembers(ctx, memberReportTimeout)
+	return c.collectCredentialReports(ctx, c.directory.ListMembers(), c.cluster.Nodes, PathRevoke, api.Request{Revocation: revocation})
 }
 
 // ListOwnConditions returns the condition, if any, of the client's own certificate.
@@ -65,7 +67,7 @@ func (c *Client) ListMemberCredentialConditions(ctx context.Context, status *api
 	}
 	ctx, cancel := context.WithTimeout(ctx, memberReportTimeout)
 	defer cancel()
-	live := slices.DeleteFunc(slices.Clone(c.cluster.Metas), func(member config.Meta) bool {
+	live := slices.DeleteFunc(slices.Clone(c.directory.ListMembers()), func(member config.Meta) bool {
 		return !slices.ContainsFunc(status.Metas, func(other api.MetaStatus) bool { return other.Name == member.Name && other.Alive })
 	})
 	for _, report := range c.collectCredentialReports(ctx, live, nil, PathCredentials, api.Request{}) {

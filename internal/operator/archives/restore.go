@@ -18,6 +18,7 @@ const (
 func (s *Source) PlanRestore(maxTime int64) (*api.RestoreRequest, []Gap, error) {
 	request := &api.RestoreRequest{
 		Source: model.RestoreSource{URL: s.URL, Cluster: s.Cluster, Time: maxTime}, Partitions: make([]api.RestoredPartition, s.PartitionCount),
+		KeyHash: s.KeyHash,
 	}
 	gaps, completeTimes := make([][]Gap, s.PartitionCount), make([]int64, s.PartitionCount)
 	lastUploads, err := s.archive.ReadLastUploads(s.NodeCount)

@@ -18,7 +18,7 @@ func createDamagedArchive(t *testing.T) (report api.Archive, corruptPath string)
 	directory := t.TempDir()
 	report = api.Archive{URL: model.ArchiveURL("file://" + directory), Cluster: "1-1"}
 	created := archive.New(objectstore.Open(t.Context(), report.URL), report.Cluster, 1)
-	require.NoError(t, created.PutDescriptor(1, 1))
+	require.NoError(t, created.PutDescriptor(&model.Definition{Partitions: 1, NodeNames: []string{"n0"}}))
 	require.NoError(t, created.PutRecord(archive.Writer{Ballot: 1}, &model.Record{Ballot: 1, Seals: []model.Seal{{}}}))
 	paths, err := filepath.Glob(filepath.Join(directory, report.Cluster, "partitions", "0", "*"))
 	require.NoError(t, err)

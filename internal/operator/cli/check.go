@@ -20,7 +20,7 @@ import (
 type checkFlags struct {
 	lossReports, replays     []string
 	clockSkew, timeout, wait time.Duration
-	isOffline                bool
+	isOffline, isRestored    bool
 }
 
 func newCheckCommand() *cobra.Command {
@@ -29,7 +29,7 @@ func newCheckCommand() *cobra.Command {
 		Use:   "check HISTORY...",
 		Short: "Check histories for lost writes and per-key linearizability",
 		Long: `Check the histories of 'salvor load' for lost acknowledged writes, values that nobody wrote, duplicate
-receipts and per-key linearizability. The exit code is 1 if the check fails or is inconclusive.
+receipts, per-key linearizability, and repeated, misplaced or partial transactions. The exit code is 1 if the check fails or is inconclusive.
 
 With --cluster or $SALVOR_CLUSTER it makes new final reads, and a key that cannot be read is inconclusive. They need
 client.pem in the credentials directory. --offline checks the recorded reads only.
@@ -43,6 +43,7 @@ write that returns fails the check, unless --replay shows that it was replayed.`
 	set.String(clusterFlag, "", "make final reads of every written key on the cluster in `FILE` (default $"+clusterVariable+")")
 	set.BoolVar(&flags.isOffline, "offline", false, "make no final reads, even if $"+clusterVariable+" is set")
 	command.MarkFlagsMutuallyExclusive(clusterFlag, "offline")
+	set.BoolVar(&flags.isRestored, "restored", false, "the cluster was restored from the archive of the histories' cluster")
 	set.DurationVar(&flags.wait, "wait", 10*time.Second, "with a cluster, how long to retry failed final reads")
 	set.StringArrayVar(&flags.lossReports, "loss-report", nil,
 		"`FILE` with the JSON of 'salvor diagnose' or 'salvor history'; may be repeated")
@@ -61,7 +62,7 @@ func runCheck(command *cobra.Command, paths []string, flags checkFlags) error {
 	if err != nil {
 		return err
 	}
-	replayCounts, err := loadReplayCounts(flags.replays)
+	replayCounts, replayedDecrees, err := loadReplayCounts(flags.replays)
 	if err != nil {
 		return err
 	}
@@ -79,6 +80,9 @@ func runCheck(command *cobra.Command, paths []string, flags checkFlags) error {
 		if err != nil {
 			return err
 		}
+		if flags.isRestored {
+			file.Cluster = files[0].Cluster
+		}
 		files = append(files, file)
 	} else {
 		command.PrintErrln("Checking the recorded reads only. To detect a later loss, pass --cluster FILE for new final reads.")
@@ -91,7 +95,8 @@ func runCheck(command *cobra.Command, paths []string, flags checkFlags) error {
 		return errors.New("the histories hold no operation")
 	}
 	options := history.Options{
-		Losses: losses, ReplayCounts: replayCounts, PartitionCount: files[0].PartitionCount, Timeout: flags.timeout, RequiresFinalReads: hasCluster,
+		Losses: losses, ReplayCounts: replayCounts, ReplayedDecrees: replayedDecrees,
+		KeyMap: files[0].KeyMap, Timeout: flags.timeout, RequiresFinalReads: hasCluster,
 	}
 	if hasOpenReport := slices.ContainsFunc(losses, func(loss history.Loss) bool { return loss.Report.IsOpen() }); hasOpenReport && hasCluster {
 		if options.Lineage, err = fetchLineage(command); err != nil {
@@ -160,6 +165,9 @@ func printCheckResult(output io.Writer, result *history.Result) {
 		formatCount(result.ViolationCount, "violation"), formatCount(result.UnverifiedKeyCount, "unverified key"))
 	if result.UnverifiedKeyCount > 0 {
 		fmt.Fprintln(output, "An unverified key may have lost a write. Repeat with --cluster FILE once every partition is readable.")
+	}
+	if result.IncompleteParcelCount > 0 {
+		fmt.Fprintf(output, "Incomplete after a loss inside the report: %s.\n", formatCount(result.IncompleteParcelCount, "parcel"))
 	}
 	if result.ToleratedLossCount > 0 {
 		fmt.Fprintf(output, "Lost inside the loss report, and tolerated: %s.\n", formatCount(result.ToleratedLossCount, "write"))

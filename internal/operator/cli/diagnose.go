@@ -53,7 +53,11 @@ gives a provisional diagnosis from the processes that run.`,
 			return diagnoseKeys(o, &lookup)
 		}
 		if key.value != nil {
-			partition.value = new(model.PartitionForKey(*key.value, o.cluster.Partitions))
+			keyMap, err := o.fetchKeyMap()
+			if err != nil {
+				return err
+			}
+			partition.value = new(keyMap.FindPartition(*key.value))
 			o.PrintErrf("Key %s is in partition %d.\n", formatKey(*key.value), *partition.value)
 		}
 		if err := waitForVerification(o, partition.value, nil, wait.getOrDefault(0)); err != nil {

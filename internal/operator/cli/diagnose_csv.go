@@ -12,7 +12,7 @@ import (
 
 var reportColumns = []string{
 	"partition", "impact", "certainly_lost", "likely_lost", "at_most_lost", "likely_seconds", "lost_blocks", "first_decree", "last_decree",
-	"from_time", "likely_to_time", "to_time", "waiting_for", "verdict", "reason", "token", "approval_command",
+	"from_time", "likely_to_time", "to_time", "waiting_for", "verdict", "reason", "token", "approval_command", "advice",
 }
 
 // diagnoseAll returns the diagnosis of the whole cluster, and prints on standard error what limits it.
@@ -71,6 +71,7 @@ func formatReportRow(partition *api.PartitionDiagnosis, suggest suggester) []str
 		formatTimeCell(loss.FromTime), formatTimeCell(loss.LikelyToTime), formatTimeCell(loss.ToTime),
 		triage.FormatTextCell(api.Text(strings.Join(partition.WaitingFor, " "))), partition.Verdict,
 		triage.FormatTextCell(api.Text(strings.ReplaceAll(reason, ";", ","))), loss.Token, command,
+		triage.FormatTextCell(api.Text(triage.AdviseOnApproval(partition))),
 	}
 }
 

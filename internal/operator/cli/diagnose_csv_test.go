@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,7 +35,7 @@ func TestReportTableHasTheWorstFirstWithOneApprovalEach(t *testing.T) {
 	startFakeLeader(t, map[string]any{api.PathDiagnose: api.Diagnosis{Partitions: partitions}})
 	var actual []string
 	for _, row := range parseCSV(t, runCommandLine(t, "diagnose", "--csv"))[1:] {
-		require.Equal(t, "salvor recover --partition "+row[0]+" --accept-loss 17-abc", row[len(row)-1])
+		require.Equal(t, "salvor recover --partition "+row[0]+" --accept-loss 17-abc", row[slices.Index(reportColumns, "approval_command")])
 		actual = append(actual, strings.Join(row[:6], ","))
 	}
 	require.Equal(t, []string{

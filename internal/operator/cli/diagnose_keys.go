@@ -60,7 +60,11 @@ func readKeyFile(o operation, lookup *keyLookup) ([]triage.KeyQuery, error) {
 		defer file.Close()
 		input = file
 	}
-	lookup.file.PartitionCount = o.cluster.Partitions
+	keyMap, err := o.fetchKeyMap()
+	if err != nil {
+		return nil, err
+	}
+	lookup.file.KeyMap = keyMap
 	queries, err := lookup.file.ReadQueries(input)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", lookup.path, err)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/tools/drill"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
@@ -32,6 +33,7 @@ SCENARIO is a YAML file, or one of: ` + strings.Join(drill.ListBuiltIns(), ", ")
 	nodes := addParsedFlag(command, "nodes", "`N` storage nodes (default from the scenario)", parseCount)
 	racks := addParsedFlag(command, "racks", "`R` racks (default from the scenario)", parseCount)
 	partitions := addParsedFlag(command, "partitions", "`P` partitions (default from the scenario)", parseCount)
+	keyHash := addParsedFlag(command, "key-hash", "key `HASH`: slot or crc32 (default slot; with --binary crc32, which every release has)", model.ParseKeyHash)
 	rate := addParsedFlag(command, "rate", "`N` operations per second (default from the scenario)", parseCount)
 	getSeed, getProtocol := addSeedFlag(command), addProtocolFlag(command)
 	throttle := addChoiceFlag(command, "throttle",
@@ -39,6 +41,7 @@ SCENARIO is a YAML file, or one of: ` + strings.Join(drill.ListBuiltIns(), ", ")
 		drill.ThrottleController, drill.ThrottleFixed, drill.ThrottleNone)
 	plotPath := command.Flags().String("plot", "", "write the plot of a rebuild step to `FILE` as SVG")
 	hasArchive := command.Flags().Bool("archive", false, "give the cluster an archive in its directory, even if the scenario has none")
+	parcelShare := command.Flags().Float64(parcelShareFlag, 0, parcelShareUsage+" (default from the scenario)")
 	var options drill.Options
 	command.Flags().StringVar(&options.Directory, "dir", "", "new or empty `DIR` for the cluster (default a temporary directory)")
 	command.Flags().BoolVar(&options.TLS, "tls", false, "create credentials, and require TLS and authentication on every port")
@@ -54,8 +57,15 @@ SCENARIO is a YAML file, or one of: ` + strings.Join(drill.ListBuiltIns(), ", ")
 		scenario.Archive = scenario.Archive || *hasArchive
 		spec := &scenario.Cluster
 		spec.Nodes, spec.Partitions = nodes.getOrDefault(spec.Nodes), partitions.getOrDefault(spec.Partitions)
+		if options.Executable != "" {
+			spec.KeyHash = cmp.Or(spec.KeyHash, new(model.KeyHashCRC32))
+		}
+		spec.KeyHash = cmp.Or(keyHash.value, spec.KeyHash)
 		spec.Racks = racks.getOrDefault(min(spec.Racks, nodes.getOrDefault(spec.Racks)))
 		scenario.Load.Rate = rate.getOrDefault(scenario.Load.Rate)
+		if command.Flags().Changed(parcelShareFlag) {
+			scenario.Load.ParcelShare = *parcelShare
+		}
 		if err := scenario.Load.Validate(); err != nil {
 			return newUsageError("%w", err)
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 )
 
@@ -54,6 +55,12 @@ func addRecoveryFlag(command *cobra.Command) *parsedFlag[string] {
 		config.RecoveryAuto, config.RecoveryManual)
 }
 
+func addKeyHashFlag(command *cobra.Command) *parsedFlag[model.KeyHash] {
+	return addParsedFlag(command, "key-hash",
+		"`HASH` that maps keys to partitions: slot follows Redis's slots and hash tags, crc32 suits Go clients of earlier releases (default slot)",
+		model.ParseKeyHash)
+}
+
 // addSeedFlag adds --seed, and returns a function that gives its value or a random one.
 func addSeedFlag(command *cobra.Command) func() uint64 {
 	seed := addParsedFlag(command, "seed", "seed `S` of the random choices (default random)", func(text string) (uint64, error) {
@@ -82,6 +89,9 @@ func addSettingsFlag(command *cobra.Command) func() (config.Settings, error) {
 			previous := settings
 			if err := config.DecodeYAML("--set", []byte(document), &settings); err != nil {
 				return settings, newUsageError("%w", err)
+			}
+			if name == "mark_holders" && value != "" {
+				settings.MarkHolders = settings.MarkHolders.ToOverride()
 			}
 			// A zero overrides nothing, so it is accepted only for a setting whose default it is.
 			if settings == previous && config.AssignSettings(new(config.RecoveryAuto), new(config.DefaultSettings()), []string{assignment}) != nil {

@@ -56,7 +56,7 @@ func TestIncident66CheckFailsIfTheClusterCannotBeRead(t *testing.T) {
 	cluster, clusterFile := routertest.Start(t, 1), filepath.Join(t.TempDir(), "cluster.yaml")
 	require.NoError(t, cluster.Config.Save(clusterFile))
 	cluster.Nodes[0].Intercept(func(*wire.Request) *wire.Response { return &wire.Response{Status: wire.StatusDamaged} })
-	path := writeInputFile(t, strings.Replace(twoPutsHistory, `"writer"`, `"cluster":"`+cluster.Config.ID+`","writer"`, 1))
+	path := writeInputFile(t, strings.Replace(twoPutsHistory, `"writer"`, `"key_hash":"slot","cluster":"`+cluster.Config.ID+`","writer"`, 1))
 	requireOutput(t, runCommandLine(t, "check", path, "--wait=0s", "--cluster", clusterFile), exitFailed, "no_final_read on key parcel:1")
 	t.Setenv(clusterVariable, clusterFile)
 	requireOutput(t, runCommandLine(t, "check", path, "--wait=0s"), exitFailed, "Check inconclusive")

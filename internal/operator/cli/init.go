@@ -47,7 +47,7 @@ With --nodes, the file lists that many nodes on consecutive loopback ports, as a
 	zoneCount := addParsedFlag(command, "zones", "put rack i and member i into zone i mod `N`", parseCount)
 	metaCount := addParsedFlag(command, "metas", "generate `N` metadata members (default 3)", parseCount)
 	basePort := addParsedFlag(command, "base-port", "first generated `PORT` (default 7400)", parseCount)
-	recovery, parseSettings := addRecoveryFlag(command), addSettingsFlag(command)
+	keyHash, recovery, parseSettings := addKeyHashFlag(command), addRecoveryFlag(command), addSettingsFlag(command)
 	requireFlags(command, "partitions")
 	command.MarkFlagsOneRequired("node", "nodes")
 	command.MarkFlagsRequiredTogether("node", "meta")
@@ -62,6 +62,7 @@ With --nodes, the file lists that many nodes on consecutive loopback ports, as a
 		}
 		cluster := config.NewCluster(*partitionCount.value)
 		cluster.Recovery, cluster.Settings = recovery.getOrDefault(config.RecoveryAuto), cluster.Settings.ApplyOverrides(settings)
+		cluster.KeyHash = keyHash.getOrDefault(cluster.KeyHash)
 		if nodeCount.value == nil {
 			err = addListedProcesses(cluster, *metas, *nodes)
 		} else {
@@ -118,6 +119,9 @@ func addListedProcesses(cluster *config.Cluster, metas, nodes []string) error {
 			return fmt.Errorf("--meta: expected NAME=HOST:PORT or NAME=HOST:PORT:ADMIN_PORT, found %q", text)
 		}
 		cluster.Metas = append(cluster.Metas, config.Meta{Name: name, Address: address, AdminAddress: adminAddress})
+	}
+	if err := config.CheckFounderCount(len(cluster.Metas)); err != nil {
+		return err
 	}
 	for _, text := range nodes {
 		name, location, _ := strings.Cut(text, "=")

@@ -13,7 +13,7 @@ import (
 func TestInitWritesListedProcessesAndNeverOverwrites(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "cluster.yaml")
 	result := runCommandLine(t, "init", "--cluster", path, "--partitions", "8", "--recovery", "manual", "--set", "lease=2s",
-		"--meta", "m0=meta.internal:7400",
+		"--set", "mark_holders=0", "--meta", "m0=meta.internal:7400",
 		"--node", "a=r0=10.0.0.1:7410", "--node", "b=r1=10.0.0.2:7410:6379", "--node", "c=r1=[fd00::1]:7410:6379")
 	require.Equal(t, exitDone, result.exitCode, result.stderr)
 	require.Equal(t, exitFailed, runCommandLine(t, "init", "--cluster", path, "--partitions", "8", "--nodes", "3").exitCode)
@@ -22,6 +22,7 @@ func TestInitWritesListedProcessesAndNeverOverwrites(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, config.RecoveryManual, cluster.Recovery)
 	require.Equal(t, 2*time.Second, cluster.Settings.Lease)
+	require.Zero(t, cluster.Settings.MarkHolders)
 	require.Equal(t, []config.Meta{{Name: "m0", Address: "meta.internal:7400", AdminAddress: "meta.internal:7401"}}, cluster.Metas)
 	require.Equal(t, []config.Node{
 		{Name: "a", Rack: "r0", Address: "10.0.0.1:7410", ClientAddress: "10.0.0.1:7411"},

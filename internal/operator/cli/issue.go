@@ -28,24 +28,34 @@ A node or member must be in the cluster file. An approval is recorded under the 
 
 'issue password' writes NAME.password, and appends its digest to passwords.sha256, which the nodes need.
 
+--prefix and --read-only limit a client or a password. A node of an earlier release refuses such a credential.
+
 'issue authority' creates the credentials directory again, as 'init' does. Move the old directory away first.
 'salvor authority' replaces the authority without an interruption.`,
-		Example: "  salvor issue operator ada --valid-for 2160h\n  salvor issue node n3 n4",
+		Example: "  salvor issue operator ada --valid-for 2160h\n  salvor issue node n3 n4\n  salvor issue password tracking --prefix parcel: --read-only",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	addClusterFlag(command)
 	validity := addParsedFlag(command, "valid-for",
 		"the credentials expire after `DURATION`, and no later than the authority (default 10 years)", parseDuration)
 	replacesFiles := command.Flags().Bool("replace", false, "overwrite NAME.pem; the old certificate works until 'revoke NAME --keep-current'")
+	prefixes := command.Flags().StringArray("prefix", nil, "permit only the keys that begin with `PREFIX`; repeat it for several")
+	isReadOnly := command.Flags().Bool("read-only", false, "permit no write")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		createsPassword := len(arguments) == 2 && arguments[0] == "password" && validity.value == nil && !*replacesFiles
 		createsAuthority := slices.Equal(arguments, []string{"authority"}) && validity.value == nil && !*replacesFiles
 		role := credentials.Role(arguments[0])
 		if !createsAuthority && !createsPassword && (!slices.Contains(issuedRoles, role) || len(arguments) == 1) {
-			return newUsageError("expected a role in %s with at least one NAME, or without flags password NAME or authority; found %q", issuedRoles, arguments)
+			return newUsageError("expected a role in %s with at least one NAME, or without --valid-for and --replace password NAME or authority; found %q", issuedRoles, arguments)
 		}
 		if validity.getOrDefault(credentials.DefaultValidity) == 0 {
 			return newUsageError("--valid-for is 0, expected a positive duration")
+		}
+		limits, err := credentials.EncodeLimits(*prefixes, *isReadOnly)
+		if err != nil {
+			return newUsageError("--prefix: %v", err)
+		} else if limits != "" && !createsPassword && role != credentials.RoleClient {
+			return newUsageError("--prefix and --read-only limit only a client or a password; found %q", arguments[0])
 		}
 		cluster, err := loadCluster(command)
 		if err != nil {
@@ -55,7 +65,7 @@ A node or member must be in the cluster file. An approval is recorded under the 
 			return errNoCredentials
 		}
 		if createsPassword {
-			return issuePassword(command, cluster, arguments[1])
+			return issuePassword(command, cluster, arguments[1], limits)
 		}
 		issueFiles := credentials.Issue
 		if *replacesFiles {
@@ -64,7 +74,7 @@ A node or member must be in the cluster file. An approval is recorded under the 
 		var identities []credentials.Identity
 		var files []string
 		for _, name := range arguments[1:] {
-			identities = append(identities, credentials.Identity{Role: role, Name: name})
+			identities = append(identities, credentials.Identity{Role: role, Name: name, Limits: limits})
 			files = append(files, credentials.GetFile(cluster, name))
 		}
 		var firstFile string // The empty path selects operator.pem.
@@ -88,8 +98,8 @@ A node or member must be in the cluster file. An approval is recorded under the 
 	return command
 }
 
-func issuePassword(command *cobra.Command, cluster *config.Cluster, name string) error {
-	path, err := credentials.IssuePassword(cluster, name)
+func issuePassword(command *cobra.Command, cluster *config.Cluster, name, limits string) error {
+	path, err := credentials.IssuePassword(cluster, name, limits)
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,11 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/tools/load"
 )
 
-const minSeriesInterval = 10 * time.Millisecond
+const (
+	minSeriesInterval = 10 * time.Millisecond
+	parcelShareFlag   = "parcel-share"
+	parcelShareUsage  = "share of operations that are transactions: scans and reads of parcels, and counters"
+)
 
 // loadDocument is the JSON of `salvor load`.
 type loadDocument struct {
@@ -55,6 +59,7 @@ run. Pass the history to 'salvor check'.`,
 	set.Float64Var(&workload.ReadShare, "read-share", workload.ReadShare, "share of operations that are gets")
 	set.Float64Var(&workload.DeleteShare, "delete-share", workload.DeleteShare, "share of operations that are deletes")
 	set.Float64Var(&workload.ConditionalShare, "conditional-share", 0, "share of operations that exercise conditions and expiry")
+	set.Float64Var(&workload.ParcelShare, parcelShareFlag, 0, parcelShareUsage)
 	set.IntVar(&workload.ValueSize, "value-size", workload.ValueSize, "bytes per value")
 	set.Float64Var(&workload.LargeShare, "large-share", 0, "share of puts with a value of --large-value-size")
 	set.IntVar(&workload.LargeValueSize, "large-value-size", 64<<10, "bytes per large value")

@@ -31,6 +31,7 @@ A command acts on all its targets at once.`,
 		newUpCommand(),
 		newDownCommand(),
 		newStartCommand(),
+		newAddMetaCommand(),
 		newTargetCommand("stop", "Stop the processes gracefully", "Stopped", (*local.Cluster).Stop),
 	)
 	addGroup(command, "Faults:",
@@ -146,7 +147,7 @@ If --dir already holds a cluster, restart it, provided that the given flags agre
 	metaCount := addParsedFlag(command, "meta", "`M` metadata members: 1, 3 or 5 (default 3)", parseCount)
 	newWaitContext := addWaitFlag(command, defaultUpWait)
 	usesTLS := command.Flags().Bool("tls", false, "create credentials, and require TLS and authentication on every port")
-	recovery, parseSettings := addRecoveryFlag(command), addSettingsFlag(command)
+	keyHash, recovery, parseSettings := addKeyHashFlag(command), addRecoveryFlag(command), addSettingsFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		directory, err := getDirectory(command)
 		if err != nil {
@@ -161,6 +162,7 @@ If --dir already holds a cluster, restart it, provided that the given flags agre
 			Racks:      rackCount.getOrDefault(0),
 			Zones:      zoneCount.getOrDefault(0),
 			Partitions: partitionCount.getOrDefault(0),
+			KeyHash:    keyHash.value,
 			Metas:      metaCount.getOrDefault(0),
 			Recovery:   recovery.getOrDefault(""),
 			Settings:   settings,

@@ -14,7 +14,7 @@ import (
 func newOKToStopCommand() *cobra.Command {
 	return newOperatorCommand(&cobra.Command{
 		Use:   "ok-to-stop TARGET...",
-		Short: "Tell whether every partition would stay writable without these nodes, metadata members, racks or zones",
+		Short: "Tell whether every partition would stay writable without these nodes, metadata members, hosts, racks or zones",
 		Args:  cobra.MinimumNArgs(1),
 
 		ValidArgsFunction: completeNodeName,
@@ -62,8 +62,8 @@ func describeStopRisk(check *api.StopCheck) string {
 
 func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "drain NODE [--cancel]",
-		Short: "Wait until a node is safe to restart, and hand off its roles; the drain ends with the restart",
+		Use:   "drain NODE|HOST [--cancel]",
+		Short: "Wait until a node or a host is safe to restart, and hand off its roles; the drain ends with the restart",
 		Args:  cobra.ExactArgs(1),
 
 		ValidArgsFunction: completeNodeName,

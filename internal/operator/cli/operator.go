@@ -58,6 +58,22 @@ func (o operation) observeCluster(partition *model.PartitionID) (*observer.Obser
 	return observer.Observer{Client: o.client, Cluster: o.cluster, OnSilence: onSilence}.Observe(o.Context(), partition)
 }
 
+// fetchKeyMap returns the cluster's stored mapping, which needs no quorum.
+func (o operation) fetchKeyMap() (model.KeyMap, error) {
+	observation, err := o.observeCluster(new(model.PartitionID)) // Without a quorum, one partition costs the least.
+	if err != nil {
+		return model.KeyMap{}, err
+	} else if observation.Status.KeyHash == api.KeyHashUnknown {
+		return model.KeyMap{}, errors.New("the partition of a key is unknown, because no metadata member that answered has the cluster's current key hash; " +
+			"run `salvor diagnose` without --key and --keys for the cause")
+	}
+	hash, err := model.ParseKeyHash(cmp.Or(observation.Status.KeyHash, model.KeyHashCRC32.String()))
+	if err != nil {
+		return model.KeyMap{}, fmt.Errorf("the cluster's key hash needs a newer program: %w", err)
+	}
+	return model.KeyMap{Hash: hash, PartitionCount: o.cluster.Partitions}, nil
+}
+
 // printProvenance prints, ahead of a provisional report, what the metadata service needs.
 func printProvenance(output io.Writer, provenance api.Provenance) {
 	if provenance.Provisional {

@@ -101,11 +101,14 @@ func listPartitionsInNeed(o operation, items []api.QuarantineItem) (partitions [
 	}
 	errNeeded := errors.New("the partition may lack a write")
 	options := replay.Options{Store: store, DryRun: true, Report: func(result replay.Result) error {
-		if result.Outcome == replay.OutcomeApplied || result.Outcome.NeedsReview() {
+		if result.Outcome == replay.OutcomeApplied || result.Outcome == replay.OutcomeMerged || result.Outcome.NeedsReview() {
 			return errNeeded
 		}
 		return nil
 	}}
+	if options.HasTransactions, err = hasTransactions(o); err != nil {
+		return nil, err
+	}
 	for _, id := range slices.Sorted(maps.Keys(itemsByPartition)) {
 		err := checkItemsRedundant(o, itemsByPartition[id], options)
 		if errors.Is(err, errNeeded) || errors.Is(err, replay.ErrMissingReport) {

@@ -3,11 +3,13 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -20,16 +22,30 @@ import (
 const (
 	clientCredentialFlag = "client-credential"
 	replayRequestTimeout = 30 * time.Second
+	// maxParallelReplayCount bounds the partitions that are replayed at once.
+	maxParallelReplayCount = 8
 )
 
 func newReplayCommand() *cobra.Command {
 	var options replay.Options
-	command := newQuarantineSubcommand("replay", "Apply a partition's lost writes to the keys that have not changed since",
-		func(o operation, list *api.QuarantineList) error { return replayQuarantine(o, list, options) })
-	command.Use, command.Long = "replay --partition N [--dry-run]", command.Short+`.
+	var isCSV bool
+	command := newQuarantineSubcommand("replay", "Apply lost writes to the keys that have not changed since",
+		func(o operation, list *api.QuarantineList) error { return replayQuarantine(o, list, options, isCSV) })
+	command.Use, command.Long = "replay --partition N | --all [--dry-run] [--csv]", command.Short+`.
 It applies the newest lost write of each key, unless the key has been written or deleted since, and is safe to repeat.
+It applies each lost transaction once and whole, adding its appends and increments to keys that have changed, or lists it with a reason.
+With --all it also lists what the stored approvals have lost and no quarantine holds.
 The exit code is 1 if a write needs a review, or a node is unreachable.`
-	requireFlags(command, "partition")
+	isAll := command.Flags().Bool("all", false, "select every partition that has something to replay")
+	command.Flags().BoolVar(&isCSV, "csv", false, "print one row for each lost write with its outcome, and the summary on standard error")
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		if *isAll == command.Flags().Changed("partition") {
+			return newUsageError("expected either --partition N or --all")
+		} else if isCSV && isJSON(command) {
+			return newUsageError("--csv and --json exclude each other")
+		}
+		return nil
+	}
 	addClientCredentialFlag(command)
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "report what a replay would do, and write nothing")
 	command.Flags().BoolVar(&options.CommittedOnly, "committed-only", false,
@@ -54,6 +70,11 @@ func openReplayStore(o operation) (*router.Router, error) {
 	}), nil
 }
 
+func hasTransactions(o operation) (bool, error) {
+	settings, err := o.client.GetSettings(o.Context())
+	return err == nil && settings.ClusterVersion >= model.TransactionVersion, err
+}
+
 // runReplay completes options for items, which belong to one partition, and runs the replay.
 func runReplay(o operation, items []api.QuarantineItem, options *replay.Options) error {
 	if len(items) == 0 {
@@ -68,70 +89,59 @@ func runReplay(o operation, items []api.QuarantineItem, options *replay.Options)
 	return replay.Run(o.Context(), options)
 }
 
-// replaySummary counts the results of a replay by outcome.
-type replaySummary struct {
-	DryRun      bool                   `json:"dry_run"`
-	Committed   map[replay.Outcome]int `json:"committed"`
-	InFlight    map[replay.Outcome]int `json:"in_flight"`
-	Unreachable []string               `json:"unreachable"`
-	Error       string                 `json:"error,omitempty"`
-	// reviews lists the results that need a review.
-	reviews []replay.Result
-}
-
-func (s *replaySummary) addResult(result replay.Result) {
-	if result.Committed {
-		s.Committed[result.Outcome]++
-	} else {
-		s.InFlight[result.Outcome]++
-	}
-	if result.Outcome.NeedsReview() {
-		s.reviews = append(s.reviews, result)
-	}
-}
-
-func replayQuarantine(o operation, list *api.QuarantineList, options replay.Options) error {
+// replayQuarantine replays each partition of list. The failure of one does not stop the others.
+func replayQuarantine(o operation, list *api.QuarantineList, options replay.Options, isCSV bool) error {
 	store, err := openReplayStore(o)
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	summary := &replaySummary{
-		DryRun: options.DryRun, Committed: map[replay.Outcome]int{}, InFlight: map[replay.Outcome]int{}, Unreachable: list.Unreachable,
+	if options.HasTransactions, err = hasTransactions(o); err != nil {
+		return err
 	}
-	for _, outcome := range replay.Outcomes {
-		summary.Committed[outcome], summary.InFlight[outcome] = 0, 0
+	itemsByPartition := map[model.PartitionID][]api.QuarantineItem{}
+	for _, item := range list.Items {
+		itemsByPartition[item.Partition] = append(itemsByPartition[item.Partition], item)
 	}
-	stream := newListStream(o.Command, "writes")
-	options.Store, options.Report = store, func(result replay.Result) error {
-		if summary.addResult(result); !isJSON(o.Command) {
+	output := newReplayOutput(o.Command, replaySummary{DryRun: options.DryRun, Unreachable: list.Unreachable}, isCSV)
+	partitions := slices.Sorted(maps.Keys(itemsByPartition))
+	failures := make([]error, len(partitions))
+	var group errgroup.Group
+	group.SetLimit(maxParallelReplayCount)
+	for index, partition := range partitions {
+		group.Go(func() error {
+			options := options
+			options.Store, options.Report = store, func(result replay.Result) error { return output.printWrite(replayedWrite{partition, result}) }
+			failures[index] = runReplay(o, itemsByPartition[partition], &options)
 			return nil
-		}
-		return stream.printElement(result)
+		})
 	}
-	if err = runReplay(o, list.Items, &options); err != nil && !errors.Is(err, replay.ErrMissingReport) {
-		err = fmt.Errorf("%w\nThe replay is incomplete, and is safe to repeat", err)
-	} else if count := len(summary.reviews); count > 0 {
+	err = errors.Join(group.Wait(), output.summary.addFailures(partitions, failures))
+	if !o.Flags().Changed("partition") {
+		err = errors.Join(err, output.printMissingWrites(o, itemsByPartition))
+	}
+	if count := len(output.summary.reviews); count > 0 {
 		err = errors.Join(err, fmt.Errorf("%s cannot be applied safely; see them with 'salvor quarantine export'", formatCount(count, "write")))
 	}
-	if err = errors.Join(err, checkQuarantineList(list)); err != nil {
-		summary.Error = err.Error()
-	}
-	if !isJSON(o.Command) {
-		printReplaySummary(stream.output, summary)
-	}
-	return errors.Join(err, stream.printEnd(summary))
+	err = errors.Join(err, checkQuarantineList(list))
+	return errors.Join(err, output.printEnd(o.Command, err))
 }
 
-func printReplaySummary(output io.Writer, summary *replaySummary) {
-	if summary.DryRun {
-		fmt.Fprintln(output, "Dry run: nothing was written.")
+// addFailures notes each of partitions whose element of failures is not nil, and returns an error with the first causes.
+func (s *replaySummary) addFailures(partitions []model.PartitionID, failures []error) (err error) {
+	isRepeatable := false
+	for index, failure := range failures {
+		if failure == nil {
+			continue
+		}
+		if s.Incomplete = append(s.Incomplete, partitions[index]); len(s.Incomplete) <= maxListedRows {
+			err = errors.Join(err, fmt.Errorf("partition %d: %w", partitions[index], failure))
+		}
+		isRepeatable = isRepeatable || !errors.Is(failure, replay.ErrMissingReport)
 	}
-	fmt.Fprintln(output, "Lost writes in quarantine. One that was in flight may or may not have been acknowledged:")
-	printTable(output, "OUTCOME\tCOMMITTED\tIN FLIGHT", replay.Outcomes, func(outcome replay.Outcome) string {
-		return fmt.Sprintf("%s\t%d\t%d", outcome, summary.Committed[outcome], summary.InFlight[outcome])
-	})
-	printRows(output, summary.reviews, maxListedKeys, func(result replay.Result) string {
-		return fmt.Sprintf("To review: %s at decree %d (%s)", formatKey(result.Key), result.Decree, result.Outcome)
-	})
+	if isRepeatable || len(s.Incomplete) > maxListedRows {
+		return fmt.Errorf("%w\nThe replay of %s is incomplete (%s), and is safe to repeat",
+			err, formatCount(len(s.Incomplete), "partition"), formatList(s.Incomplete, maxListedNames))
+	}
+	return err
 }

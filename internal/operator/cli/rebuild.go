@@ -86,6 +86,10 @@ func printRebuildStatus(output io.Writer, status *api.RebuildStatus) {
 	table := newTable(output)
 	fmt.Fprintf(table, "Progress\t%s\nCopied\t%s\nLive write p99\t%.2f ms on the slowest node\n",
 		describeRebuildProgress(status), formatBytes(status.BytesCopied), status.LiveP99Milliseconds)
+	if status.MissingBytes > 0 {
+		fmt.Fprintf(table, "Without a node\t%s more, with room for %s\n", formatBytes(status.MissingBytes), formatBytes(status.SpareBytes))
+	}
+	printWaits(table, status.Waits)
 	if status.FixedRate > 0 {
 		fmt.Fprintf(table, "Rate\tfixed at %s/s per node, whatever the deadline and the latency\n", formatBytes(status.FixedRate))
 	} else {
@@ -96,6 +100,13 @@ func printRebuildStatus(output io.Writer, status *api.RebuildStatus) {
 		fmt.Fprintf(table, "Conflict\tover the latency budget at the lowest allowed rate: %s\n", formatList(status.ConflictNodes, maxListedNames))
 	}
 	table.Flush()
+}
+
+// printWaits prints one table row for each of waits.
+func printWaits(table io.Writer, waits []api.PendingWait) {
+	for _, wait := range waits {
+		fmt.Fprintf(table, "Waiting partitions\t%s\n", wait.Description)
+	}
 }
 
 func applyRebuildChange(o operation, change api.RebuildChange) error {

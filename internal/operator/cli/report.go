@@ -18,6 +18,8 @@ const (
 	defaultReportPeriod = 24 * time.Hour
 	// maxReportRows bounds each table of the Markdown. The JSON has every row.
 	maxReportRows = 200
+	// maxDetailedApprovals bounds the approvals whose evidence the Markdown has.
+	maxDetailedApprovals = 10
 )
 
 // incidentReport is the JSON of `salvor report`.
@@ -39,6 +41,7 @@ type rangeAtRisk struct {
 	Verdict    string            `json:"verdict"`
 	WaitingFor []string          `json:"waiting_for"`
 	Loss       *api.Loss         `json:"loss"`
+	Impact     triage.Impact     `json:"impact"`
 }
 
 func newReportCommand() *cobra.Command {
@@ -75,10 +78,9 @@ func buildIncidentReport(o operation, period time.Duration) (*incidentReport, er
 		ClusterID: o.cluster.ID, Since: now.Add(-period), Time: now, Status: state.Status, Triage: state.Summary,
 		Timeline: triage.BuildTimeline(events.Groups), Decisions: triage.CountDecisions(events.Groups), Approvals: events.Approvals,
 	}
-	for _, partition := range state.Diagnosis.Partitions {
-		if partition.Loss != nil {
-			report.AtRisk = append(report.AtRisk, rangeAtRisk{partition.ID, partition.Verdict, partition.WaitingFor, partition.Loss})
-		}
+	for _, partition := range triage.RankReports(state.Diagnosis) {
+		impact := triage.ClassifyLoss(partition.Loss, partition.Survivors)
+		report.AtRisk = append(report.AtRisk, rangeAtRisk{partition.ID, partition.Verdict, partition.WaitingFor, partition.Loss, impact})
 	}
 	return report, nil
 }
@@ -86,14 +88,40 @@ func buildIncidentReport(o operation, period time.Duration) (*incidentReport, er
 // printMarkdown prints keys and operator names inside code fences only, so they cannot add markup.
 func (r *incidentReport) printMarkdown(output io.Writer) {
 	fmt.Fprintf(output, "# Incident report of cluster %s\n\nCovers %s to %s.\n", r.ClusterID, triage.FormatTime(r.Since), triage.FormatTime(r.Time))
+	r.printSummary(output)
 	r.printPresentState(output)
 	r.printTimeline(output)
 	r.printDecisions(output)
 	r.printApprovals(output)
 	printMarkdownSection(output, "Ranges at risk",
-		"Loss reports that nobody has approved. `salvor diagnose --partition N` shows the keys of each.")
+		"Loss reports that nobody has approved, worst first. `salvor diagnose --partition N` shows the keys of each.")
 	printMarkdownTable(output, "Partition | Verdict | Decrees | Known committed through | From | To | Lost blocks | Waiting for",
 		r.AtRisk, rangeAtRisk.formatRow)
+}
+
+// printSummary prints at most one page, for any number of partitions.
+func (r *incidentReport) printSummary(output io.Writer) {
+	var approved, pending triage.ImpactTotals
+	for _, approval := range r.Approvals {
+		approved.AddLoss(approval.Loss, triage.ClassifyLoss(approval.Loss, approval.Evidence))
+	}
+	for _, atRisk := range r.AtRisk {
+		pending.AddLoss(atRisk.Loss, atRisk.Impact)
+	}
+	provenCount := 0
+	for _, group := range r.Decisions {
+		provenCount += group.Count
+	}
+	printMarkdownSection(output, "Summary", fmt.Sprintf("Partitions now: %d dead, %d read-only, %d damaged. Proven recoveries and failovers: %d.",
+		r.Status.Partitions.Dead, r.Status.Partitions.ReadOnly, r.Status.Partitions.Damaged, provenCount))
+	printTotals := func(title string, totals triage.ImpactTotals) {
+		fmt.Fprintf(output, "%s:\n\n", title)
+		printMarkdownTable(output, "Impact | Reports | Certainly lost writes | Likely lost writes | Lost blocks", totals, func(total triage.ImpactTotal) string {
+			return fmt.Sprintf("%s | %d | %d | %d | %d", total.Impact, total.ReportCount, total.CertainCount, total.LikelyCount, total.BlockCount)
+		})
+	}
+	printTotals("Approved losses, before any replay", approved)
+	printTotals("\nLoss reports that await a node or an approval", pending)
 }
 
 func (r *incidentReport) printPresentState(output io.Writer) {
@@ -131,8 +159,16 @@ func (r *incidentReport) printDecisions(output io.Writer) {
 }
 
 func (r *incidentReport) printApprovals(output io.Writer) {
-	fmt.Fprintf(output, "\n## Approvals\n\n%s.\n", formatCount(len(r.Approvals), "approval"))
-	for _, approval := range r.Approvals {
+	printMarkdownSection(output, "Approvals",
+		formatCount(len(r.Approvals), "approval")+". The worst are first, and `salvor history --partition N` shows the evidence of each.")
+	ranked := slices.SortedStableFunc(slices.Values(r.Approvals), func(a, b api.Approval) int {
+		return triage.CompareLosses(a.Loss, a.Evidence, b.Loss, b.Evidence)
+	})
+	printMarkdownTable(output, "Partition | Approved | Impact | Likely lost writes | Lost blocks", ranked, func(approval api.Approval) string {
+		return fmt.Sprintf("%d | %s | %s | %d | %d", approval.Partition, triage.FormatTime(approval.Time),
+			triage.ClassifyLoss(approval.Loss, approval.Evidence), approval.Loss.CountDecrees(approval.Loss.LikelyLastDecree), len(approval.Loss.KeyRanges))
+	})
+	for _, approval := range ranked[:min(len(ranked), maxDetailedApprovals)] {
 		fmt.Fprintf(output, "\n### Partition %d\n\n```text\n", approval.Partition)
 		fmt.Fprintf(output, "Approved by %s at %s: %s\n", api.Text(approval.Operator), triage.FormatTime(approval.Time), approval.Reason)
 		printSurvivors(output, approval.Evidence)

@@ -39,8 +39,8 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Fill a new cluster from the archive of another",
 		Long: `Fill a new cluster from the archive of another, which need not exist any more.
 
-The new cluster may have any number of nodes. It must have the same number of partitions, and no write. Its nodes read the
-store themselves, and go on after --wait. Repeat the command to wait again.`,
+The new cluster may have any number of nodes. It must have the same number of partitions, and no write. It adopts the
+archive's key hash. Its nodes read the store themselves, and go on after --wait. Repeat the command to wait again.`,
 		Example: "  salvor restore --archive s3://backups/salvor --time 2027-01-08T09:30:00Z",
 	}
 	addSourceFlags(command, "the store, as `URL`")

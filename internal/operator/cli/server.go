@@ -25,7 +25,6 @@ func newNodeCommand() *cobra.Command {
 		"`DIR` on tmpfs for the log's high-water mark (default /dev/shm/salvor-CLUSTER_ID/NAME)")
 	trustFsync := command.Flags().Bool("trust-fsync", false,
 		"let this node alone prove a recovery after a power cut; only for drives with power-loss protection")
-	prefersLatency := command.Flags().Bool("prefer-latency", false, "send each message at once, at up to twice the CPU time of batching them")
 	allowsIPv6 := command.Flags().Bool("allow-ipv6-client-address", false, "accept an IPv6 literal as client_address, with which node-redis cannot fail over")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		cluster, err := loadCluster(command)
@@ -49,7 +48,6 @@ func newNodeCommand() *cobra.Command {
 					ClientListener:        clientListener,
 					SharedMemoryDirectory: directory,
 					TrustFsync:            *trustFsync,
-					PrefersLatency:        *prefersLatency,
 				})
 			})
 	}
@@ -79,6 +77,6 @@ func newMetaCommand() *cobra.Command {
 				return server.RunMeta(ctx, server.MetaOptions{Process: process, AdminListener: adminListener, Restored: *restored})
 			})
 	}
-	command.AddCommand(newMetaRebuildCommand())
+	command.AddCommand(newMetaAddCommand(), newMetaRemoveCommand(), newMetaRebuildCommand())
 	return command
 }

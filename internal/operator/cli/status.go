@@ -96,13 +96,14 @@ func printClusterSummary(output io.Writer, status *api.Status) {
 		fmt.Fprintf(table, ", %s/s, about %.0f s left", formatBytes(status.Rebuild.BytesPerSecond), status.Rebuild.EstimatedSeconds)
 	}
 	fmt.Fprintln(table)
+	printWaits(table, status.Rebuild.Waits)
 	fmt.Fprintf(table, "Metadata leader\t%s\n", cmp.Or(status.Leader, "none"))
 	for _, member := range status.Metas {
 		state := "alive"
 		if !member.Alive {
 			state = "DOWN"
 		}
-		fmt.Fprintf(table, "  member %s\t%s (%s)\n", member.Name, state, member.FormatLocation())
+		fmt.Fprintf(table, "  member %s\t%s (%s), %s\n", member.Name, state, member.FormatLocation(), cmp.Or(member.Role, api.MemberVoter))
 	}
 	printVersions(table, status)
 	if len(status.Nodes) <= maxListedNames {

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 )
@@ -10,6 +11,9 @@ import (
 // printTriage prints a summary that fits one screen for any number of partitions.
 func printTriage(output io.Writer, summary *triage.Summary, suggest suggester) {
 	printUnresponsive(output, summary.Unresponsive)
+	table := newTable(output)
+	printWaits(table, summary.Waits)
+	table.Flush()
 	switch {
 	case summary.LacksQuorum && summary.BlockedCount == 0:
 		fmt.Fprintf(output, "Not serving: %s. The running nodes can prove every partition, so only the quorum is missing.\n",
@@ -51,33 +55,33 @@ func printPowerOnPlans(output io.Writer, summary *triage.Summary) {
 	}
 	fmt.Fprintln(output, "\n"+triage.PlanExplanation)
 	table := newTable(output)
-	fmt.Fprintln(table, "  RACK\tPROVES\tTOTAL\t|\tNODE\tPROVES\tTOTAL")
+	fmt.Fprintln(table, "  RACK\tPROVES\tTOTAL\tONLY COPIES\tWRITES\t|\tNODE\tPROVES\tTOTAL\tONLY COPIES\tWRITES")
 	for row := range min(len(summary.Nodes), maxListedRows+1) {
 		fmt.Fprintf(table, "  %s\t|\t%s\n", formatPlanRow(summary.Racks, row), formatPlanRow(summary.Nodes, row))
 	}
 	table.Flush()
 }
 
-// formatPlanRow returns three cells. Row maxListedRows sums the remaining steps.
+// formatPlanRow returns five cells. Row maxListedRows sums the remaining steps.
 func formatPlanRow(steps []triage.Step, row int) string {
 	if row >= len(steps) {
-		return "\t\t"
+		return "\t\t\t\t"
 	}
 	step := steps[row]
-	if last := steps[len(steps)-1]; row == maxListedRows && step != last {
-		return fmt.Sprintf("%d more\t%d\t%d", len(steps)-row, last.TotalCount-steps[row-1].TotalCount, last.TotalCount)
+	if row == maxListedRows && row < len(steps)-1 {
+		step = triage.SumSteps(steps[row:])
 	}
-	return fmt.Sprintf("%s\t%d\t%d", step.Name, step.ProvenCount, step.TotalCount)
+	return fmt.Sprintf("%s\t%d\t%d\t%d\t%d", step.Name, step.ProvenCount, step.TotalCount, step.OnlyCopyCount, step.WriteCount)
 }
 
 func printNextCommands(output io.Writer, summary *triage.Summary, suggest suggester) {
-	fmt.Fprintln(output, "\nNext:")
+	fmt.Fprintln(output, strings.TrimSuffix("\nNext: "+summary.AdviseOnWaiting(), " "))
 	printCommand := func(purpose, format string, arguments ...any) {
 		fmt.Fprintf(output, "  %s: %s\n", purpose, suggest.formatCommand(format, arguments...))
 	}
 	switch {
 	case len(summary.Nodes) > 0:
-		printCommand("Power them on, and run", "recover --wait 5m")
+		printCommand("Power on the nodes of the plan, and run", "recover --wait 5m")
 	case summary.NeedsRecover:
 		printCommand("Recover what is proven", "recover")
 	case summary.BlockedCount > summary.UnprovableCount:
@@ -93,7 +97,7 @@ func printNextCommands(output io.Writer, summary *triage.Summary, suggest sugges
 		}
 		printCommand(purpose, "diagnose --partition %d", summary.Causes[0].Example)
 	}
-	if summary.UnprovableCount > 1 {
+	if summary.UnprovableCount > 1 || summary.AutomaticCount+summary.LikelyLosslessCount+summary.ArchivedCount > 1 {
 		printCommand("List all loss reports, worst first", "diagnose --csv")
 	}
 }

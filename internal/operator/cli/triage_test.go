@@ -39,7 +39,7 @@ func TestDiagnosisWithEveryCauseFitsOneScreen(t *testing.T) {
 	startFakeLeader(t, map[string]any{api.PathStatus: status, api.PathDiagnose: diagnosis})
 	result := runCommandLine(t, "diagnose")
 	requireOutput(t, result, exitNotAllWell, "n300", "Needing attention: 5999 partitions", "5993 unproven 7 only stale", "1 proven 0",
-		"r19 304 304 | n399 4 4", "196 more", "salvor recover --wait 5m",
+		"r19 304 304 0 0 | n399 4 4 0 0", "196 more", "salvor recover --wait 5m",
 		"1 may need an approval; read a loss report: salvor diagnose --partition 4")
 	require.LessOrEqual(t, strings.Count(result.stdout, "\n"), 24)
 	for line := range strings.Lines(result.stdout) {
@@ -73,7 +73,7 @@ func TestTimelinePutsAStaleSurvivorBeforeItsDrop(t *testing.T) {
 func TestKeySelectsItsPartition(t *testing.T) {
 	leader := startFakeLeader(t, map[string]any{api.PathDiagnose: api.Diagnosis{}})
 	require.Equal(t, exitDone, runCommandLine(t, "diagnose", "--key", `parcel\x00`).exitCode)
-	require.Equal(t, model.PartitionForKey([]byte("parcel\x00"), 64), *leader.getRequests(api.PathDiagnose)[0].Partition)
+	require.Equal(t, model.KeyMap{PartitionCount: 64}.FindPartition([]byte("parcel\x00")), *leader.getRequests(api.PathDiagnose)[0].Partition)
 	require.Equal(t, exitUsage, runCommandLine(t, "diagnose", "--key", `a\q`).exitCode)
 	require.Equal(t, exitUsage, runCommandLine(t, "diagnose", "--key", strings.Repeat("k", model.MaxKeySize+1)).exitCode)
 	require.Equal(t, exitUsage, runCommandLine(t, "diagnose", "--key", "a", "--partition", "1").exitCode)
@@ -123,4 +123,19 @@ func TestReportMergesEveryPage(t *testing.T) {
 	requireOutput(t, runCommandLine(t, "report"), exitDone, "| 2026-03-01T04:05:06.000Z | 0.0 | seal | 40 |", "lose synced writes | 40 |",
 		"### Partition 40", "Approved by ada\\n```", "| 17 | unproven | 1235 to 3400 | 1290 |")
 	require.Len(t, runCommandLine(t, "report", "--json").decodeDocument(t)["at_risk"], 1)
+}
+
+func TestReportOfManyApprovalsOpensWithOnePage(t *testing.T) {
+	var page api.EventPage
+	for id := range 420 {
+		page.Approvals = append(page.Approvals, api.Approval{Partition: model.PartitionID(id), Event: api.Event{Loss: newUnprovenPartition(id).Loss}})
+	}
+	page.Approvals[300].Loss.BestCopy = api.Point{}
+	startFakeLeader(t, map[string]any{api.PathStatus: api.Status{}, api.PathDiagnose: api.Diagnosis{}, api.PathEvents: page})
+	text := runCommandLine(t, "report").stdout
+	summary, _, _ := strings.Cut(text, "## Present state")
+	require.Less(t, strings.Count(summary, "\n"), 30)
+	require.Regexp(t, `restarts empty \| 1 \| 56 .*\n.*loses hours \| 419 \| 23464 `, summary)
+	require.Equal(t, maxDetailedApprovals, strings.Count(text, "### Partition"))
+	require.Equal(t, strings.Index(text, "### Partition"), strings.Index(text, "### Partition 300"))
 }

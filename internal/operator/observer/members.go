@@ -3,6 +3,7 @@ package observer
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -28,11 +29,23 @@ type memberProbe struct {
 	reports []*api.MemberReport
 }
 
-// probeMembers asks every member until it answers, for at most silenceTimeout after the lookup of its host.
+// probeMembers probes the newest members that any process knows.
 func (o Observer) probeMembers(ctx context.Context) memberProbe {
-	probe := memberProbe{o.Cluster, make([]*api.MemberReport, len(o.Cluster.Metas))}
+	var search sync.WaitGroup
+	search.Go(func() { o.Client.SearchMembers(ctx, silenceTimeout) })
+	probe := o.probeListedMembers(ctx, o.Client.GetCluster())
+	search.Wait()
+	if newest := o.Client.GetCluster(); !slices.Equal(newest.Metas, probe.cluster.Metas) {
+		return o.probeListedMembers(ctx, newest)
+	}
+	return probe
+}
+
+// probeListedMembers asks every member of cluster until it answers, for at most silenceTimeout after the lookup of its host.
+func (o Observer) probeListedMembers(ctx context.Context, cluster *config.Cluster) memberProbe {
+	probe := memberProbe{cluster, make([]*api.MemberReport, len(cluster.Metas))}
 	var group sync.WaitGroup
-	for index, member := range o.Cluster.Metas {
+	for index, member := range cluster.Metas {
 		group.Go(func() {
 			_, _ = resolver.System.ResolveAddress(ctx, member.AdminAddress) // The requests fail with the same error.
 			ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
@@ -51,9 +64,10 @@ func (o Observer) probeMembers(ctx context.Context) memberProbe {
 	return probe
 }
 
+// countReports counts voters only.
 func (p memberProbe) countReports(matches func(*api.MemberReport) bool) (count int) {
-	for _, report := range p.reports {
-		if report != nil && matches(report) {
+	for index, report := range p.reports {
+		if report != nil && !p.cluster.Metas[index].Standby && matches(report) {
 			count++
 		}
 	}
@@ -95,6 +109,7 @@ func (p memberProbe) describeQuorum() api.MetadataQuorum {
 	var down, usable, unusable []string
 	for index, member := range p.listMembers() {
 		switch report := p.reports[index]; {
+		case member.Role == api.MemberStandby:
 		case report == nil:
 			quorum.WaitingFor = append(quorum.WaitingFor, member.Name)
 			down = append(down, fmt.Sprintf("%s (%s)", member.Name, member.FormatLocation()))

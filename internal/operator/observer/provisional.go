@@ -25,9 +25,9 @@ type processViews struct {
 
 // collectViews asks the running members and every node at once. A process that fails to answer counts as down.
 func (o Observer) collectViews(ctx context.Context, members memberProbe, partition *model.PartitionID) (views processViews) {
-	views.members, views.nodes = make([]*metastate.State, len(o.Cluster.Metas)), make([]*wire.NodeView, len(o.Cluster.Nodes))
+	views.members, views.nodes = make([]*metastate.State, len(members.reports)), make([]*wire.NodeView, len(o.Cluster.Nodes))
 	var group sync.WaitGroup
-	for index, member := range o.Cluster.Metas {
+	for index, member := range members.cluster.Metas {
 		if members.reports[index] == nil {
 			continue
 		}
@@ -63,7 +63,7 @@ type provisionalSource struct {
 }
 
 func (o Observer) newProvisionalObservation(members memberProbe, views processViews) (*Observation, error) {
-	state, err := meta.NewProvisional(o.Cluster, views.members, views.nodes, time.Now().UnixNano())
+	state, err := meta.NewProvisional(members.cluster, views.members, views.nodes, time.Now().UnixNano())
 	if err != nil {
 		return nil, err
 	}

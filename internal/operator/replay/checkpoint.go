@@ -17,6 +17,8 @@ type lostCheckpoint struct {
 	keys *keyCursor
 	// omitted holds the keys of the lost blocks that keys has met.
 	omitted []api.KeyRange
+	// stored holds the records of lossReplay.orderedKeys.
+	stored map[string]*storedKey
 }
 
 // listCheckpoints returns each distinct checkpoint that has lost writes, newest first.
@@ -28,7 +30,7 @@ func (r *lossReplay) listCheckpoints() (checkpoints []*lostCheckpoint) {
 		if loss != nil && !slices.ContainsFunc(checkpoints, func(other *lostCheckpoint) bool {
 			return other.loss == loss && other.CheckpointDecree == item.CheckpointDecree
 		}) {
-			checkpoint := &lostCheckpoint{QuarantineItem: item, loss: loss}
+			checkpoint := &lostCheckpoint{QuarantineItem: item, loss: loss, stored: map[string]*storedKey{}}
 			checkpoint.keys, checkpoints = r.newCheckpointCursor(checkpoint), append(checkpoints, checkpoint)
 		}
 	}
@@ -60,6 +62,9 @@ func (r *lossReplay) takeCandidate(c *lostCheckpoint, key []byte) *candidate {
 	write, hasRecord := c.keys.takeKey(key)
 	decree := cmp.Or(write.TableDecree, c.CheckpointDecree)
 	switch {
+	case hasRecord && r.orderedKeys[string(key)]:
+		c.getStoredKey(key).record = write
+		return nil
 	case write.TableDecree != 0 && r.findLossOfWrite(c.LastBallot, decree) == nil:
 		return nil
 	case hasRecord:
@@ -82,8 +87,7 @@ func (r *lossReplay) mayLackDeletes(c *lostCheckpoint) bool {
 
 // replayCheckpoints reads all checkpoints at once, in key order. It sends each key's newest lost write if that is in a
 // checkpoint, and marks the entries that such a write supersedes.
-func (r *lossReplay) replayCheckpoints(ctx context.Context) error {
-	checkpoints := r.listCheckpoints()
+func (r *lossReplay) replayCheckpoints(ctx context.Context, checkpoints []*lostCheckpoint) error {
 	if len(checkpoints) == 0 {
 		return nil
 	}
@@ -122,10 +126,15 @@ func (r *lossReplay) replayCheckpoints(ctx context.Context) error {
 func (r *lossReplay) reportOmittedBlocks(checkpoints []*lostCheckpoint) error {
 	var omitted []api.KeyRange
 	for index, c := range checkpoints {
-		lastWrite := r.newTableCandidate(c, api.QuarantinedWrite{}, c.CheckpointDecree)
-		if !slices.ContainsFunc(checkpoints[:index], func(newer *lostCheckpoint) bool { return r.includesWrite(newer, lastWrite) }) {
+		if !r.isIncludedInNewer(checkpoints[:index], c) {
 			omitted = api.MergeKeyRanges(omitted, c.omitted)
 		}
 	}
 	return r.reportBlocks(omitted)
+}
+
+// isIncludedInNewer reports whether one of newer includes the last write of c.
+func (r *lossReplay) isIncludedInNewer(newer []*lostCheckpoint, c *lostCheckpoint) bool {
+	lastWrite := r.newTableCandidate(c, api.QuarantinedWrite{}, c.CheckpointDecree)
+	return slices.ContainsFunc(newer, func(other *lostCheckpoint) bool { return r.includesWrite(other, lastWrite) })
 }

@@ -3,6 +3,7 @@ package replay
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
@@ -38,7 +39,7 @@ func (r *lossReplay) newPartitionCursor() *keyCursor {
 	}}
 }
 
-// newCheckpointCursor reads the records of c, and extends c.omitted.
+// newCheckpointCursor reads the records of the users' keys in c, and extends c.omitted.
 func (r *lossReplay) newCheckpointCursor(c *lostCheckpoint) *keyCursor {
 	position := []byte{wire.CursorTables}
 	return &keyCursor{readPage: func(ctx context.Context) ([]api.QuarantinedWrite, bool, error) {
@@ -47,7 +48,8 @@ func (r *lossReplay) newCheckpointCursor(c *lostCheckpoint) *keyCursor {
 			return nil, false, err
 		}
 		position, c.omitted = page.Cursor, api.MergeKeyRanges(c.omitted, page.Omitted)
-		return page.Writes, len(position) > 0 && position[0] == wire.CursorTables, nil
+		writes := slices.DeleteFunc(slices.Clone(page.Writes), func(write api.QuarantinedWrite) bool { return write.IsOwnedRecord() })
+		return writes, len(position) > 0 && position[0] == wire.CursorTables, nil
 	}}
 }
 

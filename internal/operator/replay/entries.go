@@ -72,13 +72,17 @@ func (r *lossReplay) readEntries(ctx context.Context) ([]*candidate, error) {
 	slices.SortFunc(sorted, func(a, b *candidate) int {
 		return cmp.Or(cmp.Compare(b.Ballot, a.Ballot), cmp.Compare(b.Decree, a.Decree))
 	})
+	return sorted, nil
+}
+
+// indexEntries fills r.entriesByKey with sorted, which is newest first.
+func (r *lossReplay) indexEntries(sorted []*candidate) {
 	for _, entry := range sorted {
 		r.entriesByKey[string(entry.Key)] = append(r.entriesByKey[string(entry.Key)], entry)
 	}
 	for _, entry := range sorted {
 		entry.versions = r.entriesByKey[string(entry.Key)]
 	}
-	return sorted, nil
 }
 
 // isUnproven reports whether a seal may have made the entry void.

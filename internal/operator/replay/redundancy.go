@@ -50,12 +50,21 @@ func (r *lossReplay) checkSkippedWrites(ctx context.Context, item api.Quarantine
 		if isReplayed || decree == 0 || write.Decree > item.Committed || write.Operation == api.OperationDamaged {
 			continue
 		}
-		group.Go(func() error {
-			if err := r.checkWrite(ctx, write, decree); err != nil {
-				return fmt.Errorf(`key "%s" at decree %d in %s on %s: %w`, write.Key, decree, item.Name, item.Node, err)
+		results := []api.QuarantinedWrite{write}
+		if write.Transaction != nil {
+			results = write.Transaction.Results
+		}
+		for _, result := range results {
+			if result.IsOwnedRecord() { // The record of its key has at least its decree.
+				continue
 			}
-			return nil
-		})
+			group.Go(func() error {
+				if err := r.checkWrite(ctx, result, decree); err != nil {
+					return fmt.Errorf(`key "%s" at decree %d in %s on %s: %w`, result.Key, decree, item.Name, item.Node, err)
+				}
+				return nil
+			})
+		}
 	}
 	return group.Wait()
 }
@@ -68,6 +77,9 @@ func (r *lossReplay) checkWrite(ctx context.Context, write api.QuarantinedWrite,
 		return ErrUnreportedLoss
 	} else if err != nil || response.Verdict != wire.VerdictHolds {
 		return err
+	}
+	if write.Operation == api.OperationCollection {
+		return ErrUnreportedLoss
 	}
 	if isPresent, err := r.isPresent(ctx, checked); err != nil || isPresent {
 		return err

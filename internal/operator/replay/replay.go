@@ -2,6 +2,9 @@
 //
 // It sends only the newest lost write of each key, with the condition that the key has not changed since. The primary
 // checks that condition and writes in one step, and the write is itself a change, so a repeated replay applies nothing twice.
+//
+// A key that a lost transaction uses is different: all its lost writes are sent in order, each as a model.Replay. The primary decides
+// each one whole, and records it in the same entry.
 package replay
 
 import (
@@ -26,6 +29,8 @@ type Outcome string
 const (
 	// OutcomeApplied is also the outcome of a write that a dry run would apply.
 	OutcomeApplied Outcome = "applied"
+	// OutcomeMerged: the transaction is applied, except for the assignments that later writes have overwritten.
+	OutcomeMerged Outcome = "merged"
 	// OutcomePresent: the key has changed since, and has the write's value and expiry, as after an earlier replay.
 	OutcomePresent Outcome = "already_present"
 	// OutcomeChanged: the key has been written or deleted since.
@@ -41,11 +46,19 @@ const (
 	OutcomeUndecidable Outcome = "undecidable"
 	// OutcomeDamaged: no node has the write's value, or the key is in a lost block.
 	OutcomeDamaged Outcome = "damaged"
+
+	// OutcomeNotInQuarantine: an approved report lists the key, and no item has a write of it. Run never reports this or the next two.
+	OutcomeNotInQuarantine Outcome = "not_in_quarantine"
+	// OutcomeKeysUnknown: an approved report has decrees that no item has and whose keys are unknown, or is no longer stored.
+	OutcomeKeysUnknown Outcome = "keys_unknown"
+	// OutcomeLostBlock: an approved report has a lost block, whose range starts at the key.
+	OutcomeLostBlock Outcome = "lost_block"
 )
 
-// Outcomes lists every Outcome, in the order of a report.
+// Outcomes lists every Outcome of Run, in the order of a report.
 var Outcomes = []Outcome{
-	OutcomeApplied, OutcomePresent, OutcomeChanged, OutcomeSuperseded, OutcomeExcluded, OutcomeUnproven, OutcomeUndecidable, OutcomeDamaged,
+	OutcomeApplied, OutcomeMerged, OutcomePresent, OutcomeChanged, OutcomeSuperseded,
+	OutcomeExcluded, OutcomeUnproven, OutcomeUndecidable, OutcomeDamaged,
 }
 
 // NeedsReview reports whether the write may still be missing, although no replay can apply it.
@@ -62,7 +75,13 @@ type Result struct {
 	// Committed is false for a write in flight, which may or may not have been acknowledged.
 	Committed bool    `json:"committed"`
 	Outcome   Outcome `json:"outcome"`
+	// OtherKeys and Reason belong to a transaction.
+	OtherKeys []api.Text `json:"other_keys,omitempty"`
+	Reason    string     `json:"reason,omitempty"`
 }
+
+// ListKeys returns Key and OtherKeys.
+func (r *Result) ListKeys() []api.Text { return append([]api.Text{r.Key}, r.OtherKeys...) }
 
 // Quarantine reads quarantine items. *admin.Client is one.
 type Quarantine interface {
@@ -85,6 +104,8 @@ type Options struct {
 	MissingReports        *api.MissingReports
 	Items                 []api.QuarantineItem
 	DryRun, CommittedOnly bool
+	// HasTransactions is set from model.TransactionVersion on. Each checkpoint is then read twice.
+	HasTransactions bool
 	// Report receives each result. Its error ends the replay.
 	Report func(Result) error
 }
@@ -96,20 +117,15 @@ type lossReplay struct {
 	entriesByKey map[string][]*candidate
 	// pending holds the writes that have yet to be sent. Their keys are distinct.
 	pending []candidate
+	// orderedKeys holds the keys whose lost writes are all sent, as transactions.
+	orderedKeys map[string]bool
 }
 
 // Run replays the newest lost write of each key, among the entries and checkpoints of all items. That need not be a write
 // of the newest approval: a later approval may lose earlier decrees.
 func Run(ctx context.Context, options *Options) error {
-	r := &lossReplay{Options: options, entriesByKey: make(map[string][]*candidate)}
-	entries, err := r.readEntries(ctx)
-	if err != nil {
-		return err
-	}
-	if err := r.replayCheckpoints(ctx); err != nil {
-		return err
-	}
-	if err := r.replayEntries(ctx, entries); err != nil {
+	r := &lossReplay{Options: options, entriesByKey: make(map[string][]*candidate), orderedKeys: make(map[string]bool)}
+	if err := r.replayWrites(ctx); err != nil {
 		return err
 	}
 	if missing := options.MissingReports; missing != nil && slices.ContainsFunc(options.Items, func(item api.QuarantineItem) bool {
@@ -118,6 +134,44 @@ func Run(ctx context.Context, options *Options) error {
 		return ErrMissingReport
 	}
 	return r.reportApprovedBlocks()
+}
+
+func (r *lossReplay) replayWrites(ctx context.Context) error {
+	entries, err := r.readEntries(ctx)
+	if err != nil {
+		return err
+	}
+	r.addTransactionKeys(entries)
+	checkpoints := r.listCheckpoints()
+	for _, c := range checkpoints {
+		if r.HasTransactions {
+			if err := r.readOwnedRecords(ctx, c); err != nil {
+				return err
+			}
+		}
+	}
+	isOrdered := func(entry *candidate) bool { return r.orderedKeys[string(entry.Key)] }
+	plainEntries := slices.DeleteFunc(slices.Clone(entries), isOrdered)
+	r.indexEntries(plainEntries)
+	if err := r.replayCheckpoints(ctx, checkpoints); err != nil {
+		return err
+	}
+	if err := r.replayEntries(ctx, plainEntries); err != nil {
+		return err
+	}
+	sources := r.listCopySources(checkpoints)
+	var copies []*lostTransaction
+	for _, c := range sources {
+		added, err := r.listCopies(ctx, c)
+		if err == nil {
+			err = runGroups(ctx, added, r.prepareCopies)
+		}
+		if copies = append(copies, added...); err != nil {
+			return err
+		}
+	}
+	entries = slices.DeleteFunc(entries, func(entry *candidate) bool { return !isOrdered(entry) })
+	return r.replayTransactions(ctx, r.listTransactions(entries, sources, copies))
 }
 
 // findLoss returns the oldest approved loss that matches, or nil. Later ones may cover its decrees again.

@@ -40,7 +40,8 @@ type candidate struct {
 	// hasForeignVersion is set if a lost write of the key is of another branch, so that the newest one is unknown.
 	hasForeignVersion bool
 	// outcome is empty until it is known.
-	outcome Outcome
+	outcome       Outcome
+	outcomeReason string
 }
 
 // isForeign reports whether any approval shows write to be of another branch. write.loss may precede the forced rebuild.
@@ -48,7 +49,8 @@ func (r *lossReplay) isForeign(write *candidate) bool {
 	return r.findLoss(func(loss *api.Loss) bool { return loss.IsForeign(write.order.Ballot, write.order.Decree) }) != nil
 }
 
-func (r *lossReplay) queueWrite(ctx context.Context, write candidate) error {
+// boundWrite sets since, isUncertain and hasForeignVersion from the approvals.
+func (r *lossReplay) boundWrite(write *candidate) {
 	// The history has used the decrees of a contradiction again.
 	if c := write.checkpoint; c != nil && c.loss.LastBallot != 0 {
 		write.since = c.loss.FirstDecree - 1
@@ -67,7 +69,11 @@ func (r *lossReplay) queueWrite(ctx context.Context, write candidate) error {
 	if best := write.loss.BestCopy; write.order.Ballot < best.Ballot && (write.since > best.Decree || write.loss.IsOpen()) {
 		write.isUncertain = true
 	}
-	write.hasForeignVersion = r.isForeign(&write) || slices.ContainsFunc(write.versions, r.isForeign)
+	write.hasForeignVersion = r.isForeign(write) || slices.ContainsFunc(write.versions, r.isForeign)
+}
+
+func (r *lossReplay) queueWrite(ctx context.Context, write candidate) error {
+	r.boundWrite(&write)
 	if write.hasForeignVersion && write.Operation != api.OperationDamaged {
 		write.outcome = ""
 	}
@@ -95,7 +101,10 @@ func (r *lossReplay) sendPending(ctx context.Context) error {
 	err := group.Wait()
 	for _, write := range r.pending {
 		if write.outcome != "" && (!write.isInferred || write.outcome != OutcomePresent && write.outcome != OutcomeChanged) {
-			err = cmp.Or(err, r.Report(Result{write.Key, write.Operation, write.Decree, write.isCommitted, write.outcome}))
+			err = cmp.Or(err, r.Report(Result{
+				Key: write.Key, Operation: write.Operation, Decree: write.Decree, Committed: write.isCommitted, Outcome: write.outcome,
+				Reason: write.outcomeReason,
+			}))
 		}
 	}
 	r.pending = r.pending[:0]
@@ -128,7 +137,24 @@ func (r *lossReplay) sendWrite(ctx context.Context, write *candidate) (Outcome, 
 	if hasLostValue, err := r.hasLostValue(ctx, write); err != nil || response.Verdict == wire.VerdictUndecidable || hasLostValue {
 		return OutcomeUndecidable, err
 	}
-	return OutcomeChanged, nil
+	return r.decideChangedKey(ctx, write)
+}
+
+// decideChangedKey asks the primary whether a later write has superseded write, if its key is a collection. A later write
+// of an element leaves the other elements, which write would have removed.
+func (r *lossReplay) decideChangedKey(ctx context.Context, write *candidate) (Outcome, error) {
+	comparison := router.Request{Operation: wire.OperationExists, Key: write.Key, Options: &wire.Options{Condition: wire.ConditionEqual}}
+	if _, err := r.Store.Execute(ctx, comparison); !errors.Is(err, router.ErrWrongType) {
+		return OutcomeChanged, err
+	}
+	t := r.convertEntry(write)
+	t.request.Replay.Mode = model.ReplayMerge // The query applies nothing.
+	results, err := r.sendTransaction(ctx, t, true)
+	if err != nil || !results[0].Outcome.NeedsReview() {
+		return OutcomeChanged, err
+	}
+	write.outcomeReason = results[0].Reason
+	return results[0].Outcome, nil
 }
 
 func (r *lossReplay) newRequest(write *candidate) router.Request {
@@ -169,7 +195,9 @@ func (r *lossReplay) isPresent(ctx context.Context, write *candidate) (bool, err
 	}
 	for _, compared := range comparisons {
 		request := router.Request{Operation: wire.OperationExists, Key: write.Key, Options: write.newOptions(compared.condition)}
-		if response, err := r.Store.Execute(ctx, request); err != nil || response.Verdict != compared.expected {
+		if response, err := r.Store.Execute(ctx, request); errors.Is(err, router.ErrWrongType) {
+			return false, nil
+		} else if err != nil || response.Verdict != compared.expected {
 			return false, err
 		}
 	}
@@ -183,6 +211,9 @@ func (r *lossReplay) hasLostValue(ctx context.Context, write *candidate) (bool, 
 		return false, nil
 	}
 	current, err := r.Store.Execute(ctx, router.Request{Operation: wire.OperationGet, Key: write.Key})
+	if errors.Is(err, router.ErrWrongType) {
+		return false, nil
+	}
 	return err == nil && current.Found && slices.ContainsFunc(write.versions, func(other *candidate) bool {
 		return other.Operation == api.OperationSet && !other.hasSameEffect(write) && bytes.Equal(other.Value, current.Value)
 	}), err

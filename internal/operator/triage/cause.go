@@ -20,7 +20,7 @@ var (
 	causeContradicted  = Cause{"contradicted", recovery.VerdictUnproven, "a returned copy or mark shows writes that the partition may lack"}
 	causeShortLog      = Cause{"short_log", recovery.VerdictUnproven, "the reachable logs end before a seal or a committed write"}
 	causeMissingCopy   = Cause{"missing_copy", recovery.VerdictUnproven, "the metadata was rebuilt, and a copy has not answered"}
-	causeNoWitness     = Cause{"no_witness", recovery.VerdictUnproven, "only stale or wiped copies are reachable"}
+	causeNoWitness     = Cause{"no_witness", recovery.VerdictUnproven, "only stale or wiped copies are reachable, or the archive"}
 	causeLoneWitness   = Cause{"lone_witness", recovery.VerdictUnproven, "one current copy is up, and it lost power; a second or a mark proves it"}
 	causeNoCopy        = Cause{"no_copy", recovery.VerdictUnproven, "no copy is reachable"}
 	causeEmptyNoCopy   = Cause{"empty_no_copy", recovery.VerdictProven, "the partition is empty, and none of its nodes is up"}

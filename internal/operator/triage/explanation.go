@@ -20,7 +20,7 @@ type Fact struct {
 }
 
 // PlanExplanation introduces the power-on plans.
-const PlanExplanation = "Power on in this order, by rack or by node. A proof takes two copies, or one and its mark."
+const PlanExplanation = "Power on in this order, by rack or by node. Each saves what approvals would lose without it."
 
 // RuleDescriptions explains each recovery.Rule.
 var RuleDescriptions = map[string]string{
@@ -28,6 +28,7 @@ var RuleDescriptions = map[string]string{
 	"verified_tail": "a witness knows where its log ended",
 	"two_witnesses": "the fault model lets only one witness lose synced writes",
 	"remote_mark":   "another node has stored how far the log of the only witness must reach",
+	"marked_decree": "other nodes have stored the last decree of the write set, and the best copy reaches it",
 	"all_copies":    "every copy of a rebuilt record has answered",
 	"none":          "a proof needs a seal, a witness with a verified tail or a remote mark, or two witnesses",
 }

@@ -25,7 +25,7 @@ const (
 	ImpactUnverified
 	// ImpactLosesKnownKeys loses single writes whose keys the report lists.
 	ImpactLosesKnownKeys
-	// ImpactLikelyNone keeps the whole log of a lone witness.
+	// ImpactLikelyNone keeps the whole log of a lone witness, or every decree that remote marks name.
 	ImpactLikelyNone
 	// ImpactAlreadyLost is a contradiction: its approval changes no data.
 	ImpactAlreadyLost
@@ -39,6 +39,9 @@ func (i Impact) String() string {
 	}[i]
 }
 
+// MarshalText implements encoding.TextMarshaler.
+func (i Impact) MarshalText() ([]byte, error) { return []byte(i.String()), nil }
+
 // GetLikelyDuration returns the likely time window of loss, and whether both of its ends are known.
 func GetLikelyDuration(loss *api.Loss) (time.Duration, bool) {
 	return loss.LikelyToTime.Sub(loss.FromTime), loss.LastDecree != 0 && loss.FromTime.Unix() > 0 && loss.LikelyToTime.Unix() > 0
@@ -48,16 +51,17 @@ func GetLikelyDuration(loss *api.Loss) (time.Duration, bool) {
 func ClassifyLoss(loss *api.Loss, survivors []api.Survivor) Impact {
 	isLikelyEmpty := loss.Ballot != 0 && loss.CountDecrees(loss.LikelyLastDecree) == 0
 	hasWitness := slices.ContainsFunc(survivors, func(survivor api.Survivor) bool { return survivor.Witness })
+	isEndKnown := hasWitness || loss.LastDecreeSource == recovery.SourceRemoteMark
 	switch duration, isKnown := GetLikelyDuration(loss); {
 	case loss.LastBallot != 0:
 		return ImpactAlreadyLost
-	case loss.BestCopy.Decree == 0 && loss.LastDecreeSource != recovery.SourceBlock:
+	case loss.BestCopy.Decree == 0 && loss.LastDecree != 0:
 		return ImpactRestartsEmpty
 	case len(loss.KeyRanges) > 0:
 		return ImpactLosesBlocks
-	case loss.HasUnverifiedTables() && (isLikelyEmpty && hasWitness || loss.HasAllKeys):
+	case loss.HasUnverifiedTables() && (isLikelyEmpty && isEndKnown || loss.HasAllKeys):
 		return ImpactUnverified
-	case isLikelyEmpty && hasWitness:
+	case isLikelyEmpty && isEndKnown:
 		return ImpactLikelyNone
 	case isLikelyEmpty:
 		return ImpactLosesSeconds // Nothing tells of the writes since the last saved committed point.
@@ -76,9 +80,38 @@ func ClassifyLoss(loss *api.Loss, survivors []api.Survivor) Impact {
 func RankReports(diagnosis *api.Diagnosis) []api.PartitionDiagnosis {
 	ranked := slices.DeleteFunc(slices.Clone(diagnosis.Partitions), func(partition api.PartitionDiagnosis) bool { return partition.Loss == nil })
 	slices.SortFunc(ranked, func(a, b api.PartitionDiagnosis) int {
-		return cmp.Or(cmp.Compare(ClassifyLoss(a.Loss, a.Survivors), ClassifyLoss(b.Loss, b.Survivors)),
-			len(b.Loss.KeyRanges)-len(a.Loss.KeyRanges),
-			cmp.Compare(b.Loss.CountDecrees(b.Loss.LikelyLastDecree), a.Loss.CountDecrees(a.Loss.LikelyLastDecree)), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(CompareLosses(a.Loss, a.Survivors, b.Loss, b.Survivors), cmp.Compare(a.ID, b.ID))
 	})
 	return ranked
+}
+
+// CompareLosses orders the worse loss first.
+func CompareLosses(a *api.Loss, survivorsOfA []api.Survivor, b *api.Loss, survivorsOfB []api.Survivor) int {
+	return cmp.Or(cmp.Compare(ClassifyLoss(a, survivorsOfA), ClassifyLoss(b, survivorsOfB)), len(b.KeyRanges)-len(a.KeyRanges),
+		cmp.Compare(b.CountDecrees(b.LikelyLastDecree), a.CountDecrees(a.LikelyLastDecree)))
+}
+
+// ImpactTotal sums the loss reports of one impact.
+type ImpactTotal struct {
+	Impact       Impact `json:"impact"`
+	ReportCount  int    `json:"reports"`
+	CertainCount int64  `json:"certainly_lost"`
+	LikelyCount  int64  `json:"likely_lost"`
+	BlockCount   int    `json:"lost_blocks"`
+}
+
+// ImpactTotals has one element for each impact that occurs, worst first.
+type ImpactTotals []ImpactTotal
+
+// AddLoss counts one report.
+func (t *ImpactTotals) AddLoss(loss *api.Loss, impact Impact) {
+	index, isFound := slices.BinarySearchFunc(*t, impact, func(total ImpactTotal, impact Impact) int { return cmp.Compare(total.Impact, impact) })
+	if !isFound {
+		*t = slices.Insert(*t, index, ImpactTotal{Impact: impact})
+	}
+	total := &(*t)[index]
+	total.ReportCount++
+	total.CertainCount += loss.CountDecrees(loss.CommittedThrough)
+	total.LikelyCount += loss.CountDecrees(loss.LikelyLastDecree)
+	total.BlockCount += len(loss.KeyRanges)
 }

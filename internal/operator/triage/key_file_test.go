@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
 func TestKeyFileRefusesEmptyReceiptColumns(t *testing.T) {
@@ -16,7 +17,7 @@ func TestKeyFileRefusesEmptyReceiptColumns(t *testing.T) {
 		_, err := testKeyFile.ReadQueries(strings.NewReader(line))
 		require.ErrorContains(t, err, "a separator without a valid receipt", line)
 	}
-	queries, err := KeyFile{PartitionCount: 8, Escaping: EscapingGo}.ReadQueries(strings.NewReader(`parcel:17\x2c`))
+	queries, err := KeyFile{KeyMap: model.KeyMap{PartitionCount: 8}, Escaping: EscapingGo}.ReadQueries(strings.NewReader(`parcel:17\x2c`))
 	require.NoError(t, err)
 	require.Equal(t, "parcel:17,", string(queries[0].Key))
 }
@@ -39,7 +40,7 @@ func TestKeyFileReadsCSVAndJSON(t *testing.T) {
 		`["a \"b\", \u00e9", {"key": "c", "ballot": 2000001, "decree": 9}]`:                                      {Format: FormatJSON},
 		`{"key": "a \"b\", é", "tags": []}` + "\n" + `{"key": "c", "receipt": {"ballot": 2000001, "decree": 9}}`: {Format: FormatJSON},
 	} {
-		file.PartitionCount = 1
+		file.KeyMap.PartitionCount = 1
 		actual, err := file.ReadQueries(strings.NewReader(content))
 		require.NoError(t, err, content)
 		require.Equal(t, expected, actual, content)
@@ -53,7 +54,7 @@ func TestPrintedKeysReadBack(t *testing.T) {
 		document, err := json.Marshal(KeyRisk{KeyQuery: KeyQuery{Key: api.Text(key)}})
 		require.NoError(t, err)
 		for format, content := range map[KeyFormat]string{FormatCSV: output.String(), FormatJSON: string(document)} {
-			queries, err := KeyFile{PartitionCount: 1, Format: format}.ReadQueries(strings.NewReader(content))
+			queries, err := KeyFile{KeyMap: model.KeyMap{PartitionCount: 1}, Format: format}.ReadQueries(strings.NewReader(content))
 			require.NoError(t, err, content)
 			require.Equal(t, []KeyQuery{{Key: api.Text(key)}}, queries)
 		}
@@ -71,7 +72,7 @@ func TestCSVAndJSONErrorsNameTheLine(t *testing.T) {
 		FormatJSON: {"[\n17]", "[\nnull]", "[\n\"Z\xfcrich\"]", "[\n{\"id\": \"a\"}]", "\"a\"\nb", "[\"a\",\n\"b\"", "{\"keys\": [\n{\"key\": \"a\", \"partition\": 64}]}"},
 	} {
 		for _, content := range contents {
-			_, err := KeyFile{PartitionCount: 64, Format: format}.ReadQueries(strings.NewReader(content))
+			_, err := KeyFile{KeyMap: model.KeyMap{PartitionCount: 64}, Format: format}.ReadQueries(strings.NewReader(content))
 			require.ErrorContains(t, err, "line 2", content)
 		}
 	}

@@ -58,9 +58,9 @@ type KeyQuery struct {
 
 // KeyFile describes a list of keys. A misread key would hash to another partition and be called safe, so every ambiguity is an error.
 type KeyFile struct {
-	PartitionCount int
-	Format         KeyFormat
-	Escaping       Escaping
+	KeyMap   model.KeyMap
+	Format   KeyFormat
+	Escaping Escaping
 	// Delimiter separates the fields of FormatCSV. 0 is a comma.
 	Delimiter rune
 }
@@ -100,7 +100,7 @@ func (f KeyFile) newQuery(record keyRecord) (query KeyQuery, err error) {
 	if query.Key = api.Text(record.Key); f.Escaping == EscapingGo {
 		err = query.Key.UnmarshalText([]byte(record.Key))
 	}
-	query.Partition = model.PartitionForKey(query.Key, f.PartitionCount)
+	query.Partition = f.KeyMap.FindPartition(query.Key)
 	switch {
 	case err != nil:
 	case len(query.Key) == 0:

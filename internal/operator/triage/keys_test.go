@@ -14,12 +14,12 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
-var testKeyFile = KeyFile{PartitionCount: 64}
+var testKeyFile = KeyFile{KeyMap: model.KeyMap{PartitionCount: 64}}
 
 func TestKeyFileReadsTheSameHoweverItWasSaved(t *testing.T) {
-	partition := model.PartitionForKey([]byte("colis é"), 64)
+	partition := model.KeyMap{PartitionCount: 64}.FindPartition([]byte("colis é"))
 	expected := []KeyQuery{
-		{Key: api.Text(`a\b 1 2 3`), Partition: model.PartitionForKey([]byte(`a\b 1 2 3`), 64)},
+		{Key: api.Text(`a\b 1 2 3`), Partition: model.KeyMap{PartitionCount: 64}.FindPartition([]byte(`a\b 1 2 3`))},
 		{Key: api.Text("colis é"), Partition: partition, Receipt: &api.Point{Ballot: 2000001, Decree: 9}},
 	}
 	for _, format := range []string{
@@ -30,7 +30,7 @@ func TestKeyFileReadsTheSameHoweverItWasSaved(t *testing.T) {
 		wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
 		require.NoError(t, err)
 		for _, content := range []string{text, wide} {
-			actual, err := KeyFile{PartitionCount: 64, Format: FormatText}.ReadQueries(iotest.OneByteReader(strings.NewReader(content)))
+			actual, err := KeyFile{KeyMap: model.KeyMap{PartitionCount: 64}, Format: FormatText}.ReadQueries(iotest.OneByteReader(strings.NewReader(content)))
 			require.NoError(t, err)
 			require.Equal(t, expected, actual, "%q", content)
 			_, err = testKeyFile.ReadQueries(strings.NewReader(content))
@@ -65,12 +65,12 @@ func FuzzKeyFile(f *testing.F) {
 	f.Add([]byte(`{"keys": ["a", {"key": "b", "receipt": {"ballot": 1, "decree": 2}}]}`))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		for _, format := range []KeyFormat{"", FormatText, FormatCSV, FormatJSON} {
-			file := KeyFile{PartitionCount: 1, Format: format, Escaping: EscapingGo}
+			file := KeyFile{KeyMap: model.KeyMap{PartitionCount: 1}, Format: format, Escaping: EscapingGo}
 			if _, err := file.ReadQueries(strings.NewReader(string(content))); err != nil {
 				require.NotContains(t, err.Error(), "\x1b")
 			}
 		}
-		file := KeyFile{PartitionCount: 1, Escaping: EscapingGo}
+		file := KeyFile{KeyMap: model.KeyMap{PartitionCount: 1}, Escaping: EscapingGo}
 		if len(content) > 0 && len(content) <= model.MaxKeySize {
 			queries, err := file.ReadQueries(strings.NewReader(strings.ReplaceAll(fmt.Sprintf(" % x", content), " ", `\x`)))
 			require.NoError(t, err)
@@ -131,7 +131,7 @@ func TestMissingReportsPutEarlierWritesAtRisk(t *testing.T) {
 }
 
 func TestQuotedKeyOfACSVExportIsRefused(t *testing.T) {
-	_, err := KeyFile{PartitionCount: 8}.ReadQueries(strings.NewReader(`"parcel:1"`))
+	_, err := KeyFile{KeyMap: model.KeyMap{PartitionCount: 8}}.ReadQueries(strings.NewReader(`"parcel:1"`))
 	require.ErrorContains(t, err, "has a quote")
 }
 

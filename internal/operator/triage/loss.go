@@ -15,6 +15,7 @@ const maxListedRangeCount = 8
 var boundDescriptions = map[string]string{
 	recovery.SourceSeal:        "the sealed position",
 	recovery.SourceWitness:     "the witnesses' recovery point",
+	recovery.SourceRemoteMark:  "the remote marks of the write set; no later write was acknowledged",
 	recovery.SourceDecreeLimit: "the decree limit; the primary may have used few or none of these decrees",
 }
 
@@ -56,6 +57,8 @@ func ExplainLoss(loss *api.Loss) (facts []Fact) {
 
 func explainKept(loss *api.Loss) string {
 	switch {
+	case loss.LastDecree == 0:
+		return "an empty partition, which has never acknowledged a write"
 	case loss.BestCopy.Decree == 0:
 		return "NOTHING: no copy holds a usable write, and an approval restarts the partition EMPTY"
 	case len(loss.DamagedDecrees) > 0:
@@ -66,7 +69,9 @@ func explainKept(loss *api.Loss) string {
 }
 
 func explainCertainLoss(loss *api.Loss) string {
-	if loss.CountDecrees(loss.CommittedThrough) == 0 {
+	if loss.CountDecrees(loss.LastDecree) == 0 {
+		return "none"
+	} else if loss.CountDecrees(loss.CommittedThrough) == 0 {
 		return "none, but any of them may have been acknowledged"
 	}
 	return formatDecrees(loss, loss.CommittedThrough) + ", which are known to be committed"

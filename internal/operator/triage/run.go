@@ -36,5 +36,7 @@ func RunOn(ctx context.Context, source Source, status *api.Status) (*Result, err
 	if err != nil {
 		return nil, err
 	}
-	return &Result{status, diagnosis, Summarize(diagnosis, status.Nodes, status.Recovery == config.RecoveryManual)}, nil
+	summary := Summarize(diagnosis, status.Nodes, status.Recovery == config.RecoveryManual)
+	summary.Waits = status.Rebuild.Waits
+	return &Result{status, diagnosis, summary}, nil
 }

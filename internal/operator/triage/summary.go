@@ -21,6 +21,14 @@ type Summary struct {
 	// Nodes and Racks are alternative plans. Both assume that every node that is down lost power.
 	Nodes []Step `json:"power_on_nodes"`
 	Racks []Step `json:"power_on_racks"`
+	// KeptDisks names each node that is down, or runs with another disk, and may hold data that an approval would lose.
+	KeptDisks []string `json:"keep_disks"`
+	// AutomaticCount counts the reports with RecoversAutomatically. The next two counts omit them.
+	AutomaticCount int `json:"recover_automatically,omitempty"`
+	// LikelyLosslessCount counts the reports of ImpactLikelyNone and ImpactAlreadyLost.
+	LikelyLosslessCount int `json:"likely_lossless"`
+	// ArchivedCount counts the reports of which marks show the unverified archive to have every acknowledged write.
+	ArchivedCount int `json:"lossless_if_archive_is_intact"`
 	// UnprovableCount counts the blocked partitions that remain after either plan, and UnprovableExample is one.
 	UnprovableCount   int                `json:"unprovable"`
 	UnprovableExample *model.PartitionID `json:"unprovable_example"`
@@ -28,6 +36,8 @@ type Summary struct {
 	Unresponsive []string `json:"unresponsive"`
 	// Unverified sums the loss reports whose tables are not verified.
 	Unverified VerificationProgress `json:"unverified"`
+	// Waits is that of the status.
+	Waits []api.PendingWait `json:"waits"`
 	// ArchiveError is the condition of one node that cannot read the archive, or empty.
 	ArchiveError string `json:"archive_error,omitempty"`
 	// Provisional is that of the diagnosis.
@@ -84,8 +94,22 @@ func Summarize(diagnosis *api.Diagnosis, nodes []api.NodeStatus, isRecoveryManua
 		if cause != causeLostBlock { // A live node that has not supplied a block does not replace one that is down.
 			requiredCount -= len(partition.WaitingFor) - len(down)
 		}
-		requirements = append(requirements, requirement{down, requiredCount, partition.MarkProofs})
+		donors := listDonors(partition)
+		summary.KeptDisks = append(summary.KeptDisks, donors...)
+		if partition.RecoversAutomatically {
+			summary.AutomaticCount++
+		} else if partition.Loss != nil && ClassifyLoss(partition.Loss, partition.Survivors) >= ImpactLikelyNone {
+			summary.LikelyLosslessCount++
+		} else if isCoveredByArchive(partition) {
+			summary.ArchivedCount++
+		}
+		requirements = append(requirements, requirement{
+			nodes: down, requiredCount: requiredCount, alternatives: partition.MarkProofs, traffic: estimateTraffic(partition.Loss),
+			exposure: estimateExposure(partition), donors: slices.DeleteFunc(donors, func(name string) bool { return isAlive[name] }),
+		})
 	}
+	slices.SortFunc(summary.KeptDisks, CompareNames)
+	summary.KeptDisks = append([]string{}, slices.Compact(summary.KeptDisks)...)
 	summary.Causes = slices.DeleteFunc(summary.Causes, func(counted CauseCount) bool { return counted.Count == 0 })
 	summary.NeedsRecover = isRecoveryManual && summary.ProvenCount > 0
 	summary.Nodes = planPowerOn(requirements, func(node string) string { return node })

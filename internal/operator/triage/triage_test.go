@@ -11,10 +11,11 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
 func newBlockedPartition(survivors []api.Survivor, waitingFor ...string) api.PartitionDiagnosis {
-	return api.PartitionDiagnosis{Verdict: "unproven", Rule: "none", Survivors: survivors, WaitingFor: waitingFor, Loss: &api.Loss{}}
+	return api.PartitionDiagnosis{Verdict: "unproven", Rule: "none", Survivors: survivors, WaitingFor: waitingFor, Loss: &api.Loss{BestCopy: api.Point{Decree: 1}}}
 }
 
 // Whether the last two members were sealed as they stopped is a matter of timing.
@@ -37,8 +38,8 @@ func TestNoSingleNodeProvesAPartitionWithoutWitnesses(t *testing.T) {
 		newBlockedPartition([]api.Survivor{{Witness: true}}, "n2", "n4"),
 		newBlockedPartition([]api.Survivor{{}}),
 	}}, nodes, false)
-	require.Equal(t, []Step{{"n3", 1, 1}, {"n0", 0, 1}, {"n1", 2, 3}}, summary.Nodes)
-	require.Equal(t, []Step{{"r0", 2, 2}, {"r2", 1, 3}}, summary.Racks)
+	require.Equal(t, []Step{{"n3", 1, 1, Exposure{}}, {"n0", 0, 1, Exposure{}}, {"n1", 2, 3, Exposure{}}}, summary.Nodes)
+	require.Equal(t, []Step{{"r0", 2, 2, Exposure{}}, {"r2", 1, 3, Exposure{}}}, summary.Racks)
 	require.Equal(t, 1, summary.UnprovableCount)
 	require.Equal(t, []CauseCount{
 		{Cause: causeNoWitness, Count: 1}, {Cause: causeLoneWitness, Count: 2}, {Cause: causeNoCopy, Count: 2},
@@ -46,16 +47,17 @@ func TestNoSingleNodeProvesAPartitionWithoutWitnesses(t *testing.T) {
 }
 
 func TestEachStepIsTheBestAndItsTotalIsExact(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		var names []string
 		for index := range 9 {
 			names = append(names, fmt.Sprint(index))
 		}
 		requirements := rapid.SliceOf(rapid.Custom(func(t *rapid.T) requirement {
 			return requirement{
-				rapid.SliceOfNDistinct(rapid.SampledFrom(names), 0, 3, rapid.ID).Draw(t, "nodes"),
-				rapid.IntRange(1, 3).Draw(t, "requiredCount"),
-				rapid.SliceOfN(rapid.SliceOfN(rapid.SampledFrom(names), 1, 2), 0, 3).Draw(t, "alternatives"),
+				traffic:       1,
+				nodes:         rapid.SliceOfNDistinct(rapid.SampledFrom(names), 0, 3, rapid.ID).Draw(t, "nodes"),
+				requiredCount: rapid.IntRange(1, 3).Draw(t, "requiredCount"),
+				alternatives:  rapid.SliceOfN(rapid.SliceOfN(rapid.SampledFrom(names), 1, 2), 0, 3).Draw(t, "alternatives"),
 			}
 		})).Draw(t, "requirements")
 		unitCount := rapid.IntRange(1, len(names)).Draw(t, "unitCount")
@@ -104,5 +106,5 @@ func TestPlanForALostBlockNamesTheDownNodeBesideALiveOne(t *testing.T) {
 	partition.Loss = &api.Loss{LastDecreeSource: recovery.SourceBlock}
 	nodes := []api.NodeStatus{{Name: "n0", Alive: true}, {Name: "n1"}}
 	summary := Summarize(&api.Diagnosis{Partitions: []api.PartitionDiagnosis{partition}}, nodes, false)
-	require.Equal(t, []Step{{"n1", 1, 1}}, summary.Nodes)
+	require.Equal(t, []Step{{"n1", 1, 1, Exposure{}}}, summary.Nodes)
 }

@@ -28,9 +28,12 @@ func TestPageInChromium(t *testing.T) {
 	tab, evaluateExpression, waitForText := shown.Tab, shown.EvaluateExpression, shown.WaitForText
 
 	waitForText("counts", "6,000 dead")
-	waitForText("triage", "Racks: r1 (0), r3 (1)")
+	waitForText("triage", "Racks: r1 (0; 1 only copy), r3 (1)")
 	waitForText("rebuild", "50.0 MB/s, about 40 s left, limited by n7")
+	waitForText("waits", "Waiting partitions: 7 start a third copy")
 	waitForText("latency", "3.5 ms")
+	waitForText("members", "m0 voter, alive")
+	waitForText("members", "m1 standby, down")
 	require.Equal(t, "200", evaluateExpression(`document.querySelectorAll(".node.dead").length`))
 	require.Equal(t, "6000",
 		evaluateExpression(

@@ -19,7 +19,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/observer"
-	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -99,23 +98,6 @@ func observeCluster(ctx context.Context, watcher observer.Observer, partition *m
 	defer cancel(nil)
 	watcher.OnSilence = func(advice string) { cancel(errors.New("no process answers, and there is " + advice)) }
 	return watcher.Observe(ctx, partition)
-}
-
-type explainedSummary struct {
-	*triage.Summary
-	PlanExplanation string `json:"plan_explanation"`
-}
-
-func getTriage(ctx context.Context, watcher observer.Observer) (*explainedSummary, error) {
-	observation, err := observeCluster(ctx, watcher, nil)
-	if err != nil {
-		return nil, err
-	}
-	result, err := triage.RunOn(ctx, observation, observation.Status)
-	if err != nil {
-		return nil, err
-	}
-	return &explainedSummary{result.Summary, triage.PlanExplanation}, nil
 }
 
 func getOverview(ctx context.Context, watcher observer.Observer) (*overview, error) {

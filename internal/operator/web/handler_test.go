@@ -31,6 +31,8 @@ type fakeLeader struct {
 	hasRackReturned atomic.Bool
 	// isRecovered empties the diagnosis. hasLostBlock makes partition 1 damaged.
 	isRecovered, hasLostBlock atomic.Bool
+	// diagnosis, if it is set, replaces the single loss report.
+	diagnosis atomic.Pointer[api.Diagnosis]
 }
 
 func (l *fakeLeader) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
@@ -44,8 +46,10 @@ func (l *fakeLeader) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Req
 	case path == api.PathStatus:
 		status := api.Status{
 			Leader: "m0", Alarms: []string{}, Partitions: api.PartitionCounts{Healthy: 42_000, Dead: 6000},
+			Metas: []api.MetaStatus{{Name: "m0", Role: api.MemberVoter, Alive: true}, {Name: "m1", Role: api.MemberStandby}},
 			Rebuild: api.RebuildStatus{
 				BytesRemaining: 2e9, BytesPerSecond: 5e7, EstimatedSeconds: 40, LimitingNode: "n7", LiveP99Milliseconds: 3.5,
+				Waits: []api.PendingWait{{Description: "7 start a third copy"}},
 			},
 		}
 		for index := range 400 {
@@ -69,6 +73,8 @@ func (l *fakeLeader) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Req
 		response = api.PartitionList{Partitions: partitions}
 	case path == api.PathDiagnose && l.isRecovered.Load():
 		response = api.Diagnosis{}
+	case path == api.PathDiagnose && l.diagnosis.Load() != nil:
+		response = l.diagnosis.Load()
 	case path == api.PathDiagnose:
 		response = api.Diagnosis{Partitions: []api.PartitionDiagnosis{{
 			ID: *request.Partition, State: "dead", Verdict: "unproven", Rule: "none",

@@ -48,6 +48,19 @@ func (s *Snapshot) Add(metric *Metric, value float64, labelValues ...string) {
 	s.samples = append(s.samples, prometheus.MustNewConstMetric(description, valueType, value, labelValues...))
 }
 
+// Histogram is a distribution of observations.
+type Histogram interface {
+	// ComputeCumulative returns their count, their sum, and the count up to each bound.
+	ComputeCumulative() (count uint64, sum float64, buckets map[float64]uint64)
+}
+
+// AddHistogram is Add for a histogram.
+func (s *Snapshot) AddHistogram(metric *Metric, histogram Histogram, labelValues ...string) {
+	count, sum, buckets := histogram.ComputeCumulative()
+	description := prometheus.NewDesc(metric.Name, metric.Help, metric.Labels, nil)
+	s.samples = append(s.samples, prometheus.MustNewConstHistogram(description, count, sum, buckets, labelValues...))
+}
+
 // AddFlag adds a sample of 1 or 0.
 func (s *Snapshot) AddFlag(metric *Metric, isSet bool, labelValues ...string) {
 	value := 0.0

@@ -6,7 +6,7 @@ package metrics
 
 // Metric is the definition of one metric family.
 type Metric struct {
-	// Name ends with _total for a counter. Every other metric is a gauge.
+	// Name ends with _total for a counter. Every other metric is a gauge or a histogram.
 	Name   string
 	Help   string
 	Labels []string
@@ -33,6 +33,8 @@ var (
 	DiskUnusable    = defineMetric("node_disk_unusable", "1 while the disk is full or stalled.")
 	Replicas        = defineMetric("node_replicas", "Replicas that the node holds.")
 	Requests        = defineMetric("node_requests_total", "Requests answered, by status.", "status")
+	RequestDuration = defineMetric("node_request_duration_seconds", "Time from the decoding of a successful request to its response.", "operation")
+	SlowRequests    = defineMetric("node_slow_requests_total", "Requests that have taken slow_request_threshold or longer.")
 	LogSyncs        = defineMetric("node_log_syncs_total", "Group commits of the log.")
 	LogSyncTime     = defineMetric("node_log_sync_seconds_total", "Time spent in group commits.")
 	NodeBytesCopied = defineMetric("node_copied_bytes_total", "Bytes received to assemble, catch up or repair replicas.")

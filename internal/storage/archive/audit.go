@@ -10,7 +10,7 @@ import (
 
 // Audit is what a partition's server learns from the store about its own uploads.
 type Audit struct {
-	// HasRecord is set if every copy of the server's record is listed.
+	// HasRecord is set if every copy of the server's record is intact.
 	HasRecord bool
 	// Checkpoint is the newest complete one that leads to the decree Head. It is nil if nothing can be restored.
 	Checkpoint *model.Manifest
@@ -69,9 +69,9 @@ func (a *Archive) AuditPartition(writer Writer, record *model.Record, through mo
 		return nil, err
 	}
 	h := index.current.Load()
-	audit := &Audit{HasRecord: true, Tables: TableSet{}}
-	for copyIndex := range uint64(recordCopyCount) {
-		audit.HasRecord = audit.HasRecord && h.hasObject(formatName(a.getPartitionDirectory(record.Partition), recordKey{writer, record.Epoch, copyIndex}))
+	audit := &Audit{Tables: TableSet{}}
+	if audit.HasRecord, err = h.hasIntactRecord(writer, record.Epoch); err != nil {
+		return nil, err
 	}
 	for _, object := range selectObjects[tableKey](h.objects) {
 		audit.Tables[object.key] = object.Size
@@ -101,6 +101,20 @@ func (a *Archive) AuditPartition(writer Writer, record *model.Record, through mo
 		}
 	}
 	return audit, nil
+}
+
+// hasIntactRecord reads each copy of the record that writer has stored at epoch. The listing itself has used the caller's record.
+func (l *listing) hasIntactRecord(writer Writer, epoch model.Epoch) (bool, error) {
+	for copyIndex := range uint64(recordCopyCount) {
+		key := recordKey{writer, epoch, copyIndex}
+		object, isListed := l.findObject(formatName(l.archive.getPartitionDirectory(l.partition), key))
+		if !isListed {
+			return false, nil
+		} else if _, err := l.archive.readRecord(l.partition, keyedObject[recordKey]{object, key}); err != nil {
+			return false, ignoreDamage(err)
+		}
+	}
+	return true, nil
 }
 
 // consolidateBatches lets the batches of a former server be deleted. It drops the damaged ones from the index.

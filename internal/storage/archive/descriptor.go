@@ -6,7 +6,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
 )
+
+// A descriptor's name is VERSION_[restored_][slot_]PARTITIONS_NODES_CLUSTER. A program from before model.KeyHashVersion skips
+// one with an optional part, so it never restores keys under the wrong hash.
+const restoredPrefix, slotPrefix = "restored_", "slot_"
 
 // Descriptor announces that a store holds the archive of a cluster. It is stored as a name, so damage cannot hide it.
 type Descriptor struct {
@@ -14,30 +20,53 @@ type Descriptor struct {
 	Cluster string
 	// NodeCount is above the ID of every node that has uploaded a batch.
 	PartitionCount, NodeCount int
+	KeyHash                   model.KeyHash
+	// isRestored tells that a restore has set KeyHash, which overrides that of the cluster's earlier descriptors.
+	isRestored bool
 }
 
-// PutDescriptor announces the archive.
-func (a *Archive) PutDescriptor(partitionCount, nodeCount int) error {
-	name := fmt.Sprintf("%s/%d_%d_%d_%s", descriptorDirectory, FormatVersion, partitionCount, nodeCount, a.cluster)
-	return a.putObject(name, encodeEnvelope(&LogHeader{}))
+// PutDescriptor announces the archive of the cluster with definition.
+func (a *Archive) PutDescriptor(definition *model.Definition) error {
+	fields := fmt.Sprintf("%d_%d_%s", definition.Partitions, len(definition.NodeNames), a.cluster)
+	if definition.KeyHash == model.KeyHashSlot {
+		fields = slotPrefix + fields
+	}
+	if definition.RestoreSource != nil && definition.HasVersion(model.KeyHashVersion) {
+		fields = restoredPrefix + fields
+	}
+	return a.putObject(fmt.Sprintf("%s/%d_%s", descriptorDirectory, FormatVersion, fields), encodeEnvelope(&LogHeader{}))
+}
+
+// parseDescriptor parses the part of a name after the version.
+func parseDescriptor(fields string) (found Descriptor, isValid bool) {
+	fields, found.isRestored = strings.CutPrefix(fields, restoredPrefix)
+	if rest, hasSlotHash := strings.CutPrefix(fields, slotPrefix); hasSlotHash {
+		fields, found.KeyHash = rest, model.KeyHashSlot
+	}
+	_, err := fmt.Sscanf(fields, "%d_%d_%s", &found.PartitionCount, &found.NodeCount, &found.Cluster)
+	return found, err == nil
 }
 
 // ListClusters returns the clusters that have an archive in store.
 func ListClusters(store Store) (descriptors []Descriptor, err error) {
 	objects, err := listObjects(store, descriptorDirectory)
 	for _, object := range objects {
-		var found Descriptor
 		version, fields, _ := strings.Cut(path.Base(object.Name), "_")
-		if _, err := fmt.Sscanf(fields, "%d_%d_%s", &found.PartitionCount, &found.NodeCount, &found.Cluster); err != nil {
+		found, isValid := parseDescriptor(fields)
+		if !isValid {
 			continue
 		}
 		if version != strconv.Itoa(FormatVersion) {
 			return nil, fmt.Errorf("the archive of cluster %s has format version %s, and this program reads version %d", found.Cluster, version, FormatVersion)
 		}
-		if index := slices.IndexFunc(descriptors, func(known Descriptor) bool { return known.Cluster == found.Cluster }); index >= 0 {
-			descriptors[index].NodeCount = max(descriptors[index].NodeCount, found.NodeCount)
-		} else {
+		index := slices.IndexFunc(descriptors, func(known Descriptor) bool { return known.Cluster == found.Cluster })
+		if index < 0 {
 			descriptors = append(descriptors, found)
+			continue
+		}
+		known := &descriptors[index]
+		if known.NodeCount = max(known.NodeCount, found.NodeCount); found.isRestored {
+			known.KeyHash = found.KeyHash
 		}
 	}
 	return descriptors, err

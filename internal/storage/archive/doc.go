@@ -1,4 +1,4 @@
-// Package archive reads and writes the objects of a cluster's continuous archive. docs/formats/archive.md describes them.
+// Package archive reads and writes the objects of a cluster's continuous archive. docs/design/formats/archive.md describes them.
 //
 // Every object is immutable, and holds only committed entries or checkpoints. An object other than a table starts with an
 // envelope. Integers are little-endian, and the digest is XXH3 of the rest of the envelope.

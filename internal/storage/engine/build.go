@@ -37,6 +37,9 @@ type BuildRequest struct {
 	Pinned map[model.FileID]bool
 	// ClusterTime is a committed time. The records that have expired by then are not written.
 	ClusterTime model.ClusterTime
+	// DropsOrphans calls table.Merge.DropOrphans with LaterEntries. Only a primary has all of those.
+	DropsOrphans bool
+	LaterEntries []model.Entry
 	// KeepsDeletes and KeptDeleteSize become those of the new manifest.
 	KeepsDeletes   bool
 	KeptDeleteSize int64
@@ -60,12 +63,9 @@ type build struct {
 	joinsGaps    bool
 	// unrepairable is as in SalvageRequest.
 	unrepairable []model.LostBlock
-	// deletes removes the keys of deletedBlocks, which are those of request.Missed, from the base. deleteSize estimates its memory.
-	deletes       []model.Entry
-	deleteSize    int
+	// deletedBlocks holds the blocks of request.Missed that are applied, and lostKeySize the encoded size of their gaps.
 	deletedBlocks []model.LostBlock
-	// undecidedSize is the encoded size of the lost blocks of single keys that request.Missed adds.
-	undecidedSize int
+	lostKeySize   int
 	done          func(error)
 }
 
@@ -206,8 +206,9 @@ func (b *build) flushEntries() {
 		p.flushInputs = nil
 	}
 	merge := e.Store.NewFlush(p.id, b.manifest, b.request.Entries, p.flushInputs, b.request.ID)
-	merge.Time = b.request.ClusterTime
-	merge.AddDeletes(b.deletes)
+	if merge.Time = b.request.ClusterTime; b.request.DropsOrphans {
+		merge.DropOrphans(b.manifest, b.request.LaterEntries)
+	}
 	e.runMerge(&mergeJob{
 		merge: merge, pool: &e.buildPool, gapPolicy: allowNoGaps,
 		done: func(result table.Compaction, err error) {

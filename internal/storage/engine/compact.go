@@ -1,16 +1,23 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/mergequeue"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
 )
 
 const (
-	maxCompactionCount = 2
+	compactionWorkerCount = 2
+	// compactionStepSize is the number of bytes between two waits for the rate.
+	compactionStepSize = 256 << 10
+	// Merges yield to a rebuild and to the write latency, down to 1/mergeFloorDivisor of their rate. Their backlog then raises that.
+	mergeFloorDivisor = 4
 	// postponeDelay keeps a caller that retries a postponed compaction at once from spinning.
 	postponeDelay = time.Second
 )
@@ -18,51 +25,17 @@ const (
 // ErrNoMergeSpace means that the disk has no room for the output of a merge that is due.
 var ErrNoMergeSpace = errors.New("the disk has no room for a merge")
 
-// CompactionRequest describes the state from which a partition's next merge follows.
-type CompactionRequest struct {
-	Manifest *model.Manifest
-	// ID starts transfer.ReservedSequenceCount sequences that no other request uses.
-	ID model.FileID
-	// Pinned holds the files that may not be merged.
-	Pinned map[model.FileID]bool
-	// GarbageSize estimates the bytes that a full merge would free.
-	GarbageSize int64
-	// Unfinished is the full merge that an applied compaction has left, or nil.
-	Unfinished *table.FullMerge
-	// ClusterTime is as in BuildRequest.
-	ClusterTime model.ClusterTime
-	// IsDiskFull makes a full merge due at 1/fullGarbageWeight of the usual garbage.
-	IsDiskFull bool
+// newExclusion returns a function that reports whether a build merges a file, or it has lost records.
+func (e *Engine) newExclusion(partition model.PartitionID) func(*model.TableFile) bool {
+	p := e.getPartition(partition)
+	return func(file *model.TableFile) bool {
+		return slices.Contains(p.flushInputs, *file) || e.FindLostFile(p.id, file).HasLostRecords()
+	}
 }
 
-const fullGarbageWeight = 8
-
-func (r CompactionRequest) weighGarbage() int64 {
-	if r.IsDiskFull {
-		return fullGarbageWeight * r.GarbageSize
-	}
-	return r.GarbageSize
-}
-
-// IsDue reports whether some files are due for a merge.
-func (r CompactionRequest) IsDue() bool {
-	inputs, _ := r.pickInputs(func(*model.TableFile) bool { return false })
-	return len(inputs) > 0
-}
-
-// pickInputs also reports whether the inputs are those of the next step of Unfinished.
-func (r CompactionRequest) pickInputs(isUnavailable func(*model.TableFile) bool) (inputs []model.TableFile, isStep bool) {
-	isExcluded := func(file *model.TableFile) bool { return r.Pinned[file.ID] || isUnavailable(file) }
-	if !r.Unfinished.AppliesTo(r.Manifest) {
-		return table.PickCompaction(r.Manifest, r.weighGarbage(), isExcluded), false
-	}
-	files := r.Unfinished.ListFiles()
-	inputs = table.PickCompaction(r.Manifest, 0, func(file *model.TableFile) bool { return isExcluded(file) || slices.Contains(files, *file) })
-	isSuspended := slices.ContainsFunc(files, func(file model.TableFile) bool { return isExcluded(&file) })
-	if isSuspended || len(inputs) > 0 && table.CountRuns(r.Manifest) > table.MaxRunCount {
-		return inputs, false
-	}
-	return files, true
+// AdmitCompaction is request.Admit for the node's queue.
+func (e *Engine) AdmitCompaction(partition model.PartitionID, request *CompactionRequest, resume func()) bool {
+	return request.Admit(&e.Merges, partition, e.newExclusion(partition), resume)
 }
 
 // Compact merges the files that are due, or one step of them. Builds leave those files alone until the partition's
@@ -71,16 +44,31 @@ func (r CompactionRequest) pickInputs(isUnavailable func(*model.TableFile) bool)
 func (e *Engine) Compact(partition model.PartitionID, request CompactionRequest, done func(table.Compaction, error)) {
 	p := e.getPartition(partition)
 	postpone := func(err error) { e.Host.RunAfter(postponeDelay, func() { done(table.Compaction{}, err) }) }
-	job, inputs, outputSize := e.planCompaction(p, request)
+	merge, inputs := request.SelectMerge(e.newExclusion(partition))
 	reserved := slices.Concat(inputs, request.Unfinished.ListFiles())
-	if p.compactionInputs = reserved; job == nil {
+	if p.compactionInputs = request.Unfinished.ListFiles(); len(inputs) == 0 {
 		postpone(nil)
 		return
 	}
-	unpin, releaseIDs := e.PinFiles(partition, inputs...), e.ReserveIDs(partition, request.ID)
+	job, outputSize := e.planCompaction(p, request, merge.Kind, inputs)
+	if !e.HasSpaceForMerge(outputSize) {
+		postpone(ErrNoMergeSpace)
+		return
+	}
+	p.compactionInputs = reserved
+	e.space.mergeSize += outputSize
+	e.Merges.AcquireSlot(merge.Kind)
+	unpin, releaseIDs := e.PinManifest(partition, request.Manifest), e.ReserveIDs(partition, request.ID)
+	job.pace = func(size int64, next func(error)) {
+		if request.IsCancelled != nil && request.IsCancelled() {
+			next(context.Canceled)
+		} else {
+			e.paceMerge(merge.Kind, size, func() { next(nil) })
+		}
+	}
 	job.done = func(result table.Compaction, err error) {
+		defer e.Merges.ReleaseSlot(merge.Kind)
 		e.space.mergeSize -= outputSize
-		e.compactionSlots.Release()
 		releaseIDs(nil)
 		unpin()
 		if err != nil && slices.Equal(p.compactionInputs, reserved) {
@@ -95,29 +83,24 @@ func (e *Engine) Compact(partition model.PartitionID, request CompactionRequest,
 			done(result, err)
 		}
 	}
-	e.compactionSlots.Acquire(func() {
-		hasSpace := e.HasSpaceForMerge(outputSize)
-		if e.space.mergeSize += outputSize; hasSpace {
-			e.runMerge(job)
-		} else {
-			job.done(table.Compaction{}, ErrNoMergeSpace)
-		}
-	})
+	e.runMerge(job)
 }
 
-// planCompaction returns a job without its done, or nil. It estimates the size of the job's output.
-func (e *Engine) planCompaction(p *partitionState, request CompactionRequest) (job *mergeJob, inputs []model.TableFile, outputSize int64) {
+// paceMerge calls next once the rate of kind and the node's budget permit a step after one of size bytes.
+func (e *Engine) paceMerge(kind mergequeue.Kind, size int64, next func()) {
+	e.Merges.AddProgress(kind, size, e.Host.Now())
+	rate := e.Merges.GetRate(kind, e.Host.Now())
+	workKind := [...]transfer.WorkKind{mergequeue.Tier: transfer.TierMergeWork, mergequeue.Full: transfer.FullMergeWork}[kind]
+	e.PaceWork(transfer.WorkStep{Kind: workKind, Size: size, Rate: rate, Floor: rate / mergeFloorDivisor}, next)
+}
+
+// planCompaction returns a job without its done. It estimates the size of the job's output.
+func (e *Engine) planCompaction(p *partitionState, request CompactionRequest, kind mergequeue.Kind, inputs []model.TableFile) (job *mergeJob, outputSize int64) {
 	manifest := request.Manifest
-	inputs, isStep := request.pickInputs(func(file *model.TableFile) bool {
-		return slices.Contains(p.flushInputs, *file) || e.FindLostFile(p.id, file).HasLostRecords()
-	})
-	if len(inputs) == 0 {
-		return nil, nil, 0
-	}
 	var full *table.FullMerge
-	if isStep {
+	if kind == mergequeue.Full && request.Unfinished.AppliesTo(manifest) {
 		full = request.Unfinished.AdaptStepSize(manifest)
-	} else if len(inputs) == len(manifest.Files) {
+	} else if kind == mergequeue.Full {
 		full = e.Store.StartFullMerge(manifest)
 	}
 	job = &mergeJob{pool: &e.compactionPool, gapPolicy: allowNoGaps}
@@ -128,19 +111,20 @@ func (e *Engine) planCompaction(p *partitionState, request CompactionRequest) (j
 		job.merge = e.Store.NewMerge(p.id, manifest, inputs, request.ID)
 		outputSize = (&model.Manifest{Files: inputs}).GetSize()
 	}
-	job.merge.Time = request.ClusterTime
-	return job, inputs, outputSize
+	job.merge.Time, job.merge.StepSize = request.ClusterTime, compactionStepSize
+	job.merge.DropOrphans(manifest, request.LaterEntries)
+	return job, outputSize
 }
 
-// EstimateGarbageSize samples manifest's files for the bytes that a full merge would free.
-func (e *Engine) EstimateGarbageSize(partition model.PartitionID, manifest *model.Manifest, done func(size int64)) {
-	var size int64
+// EstimateGarbage samples manifest's files for the bytes that a full merge would free.
+func (e *Engine) EstimateGarbage(partition model.PartitionID, manifest *model.Manifest, done func(table.GarbageEstimate)) {
+	var estimate table.GarbageEstimate
 	unpin := e.PinManifest(partition, manifest)
 	e.compactionPool.Submit(func() error {
-		size = e.Store.EstimateGarbageSize(partition, manifest)
+		estimate = e.Store.EstimateGarbage(partition, manifest)
 		return nil
 	}, func(error) {
 		unpin()
-		done(size)
+		done(estimate)
 	})
 }

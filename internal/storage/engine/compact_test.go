@@ -1,13 +1,17 @@
 package engine_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine/enginetest"
+	"github.com/pinecrest-freight/salvor/internal/storage/mergequeue"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
 )
 
@@ -21,7 +25,7 @@ func TestCompactionLeavesAFileWithLostRecordsAlone(t *testing.T) {
 	for _, holder := range c.Nodes {
 		holder.DamageBlock(manifest.Files[2], 0)
 	}
-	require.True(t, engine.CompactionRequest{Manifest: manifest}.IsDue())
+	require.True(t, table.NeedsFullMerge(manifest, 0))
 
 	c.Nodes[1].Isolated = true
 	_, applied := n.CompactManifest(manifest).Apply(manifest)
@@ -56,6 +60,47 @@ func TestCompactionLeavesAFileWithLostRecordsAlone(t *testing.T) {
 	manifest, _ = n.CompactManifest(manifest).Apply(manifest)
 	n.RequireContent(manifest, content)
 	require.Empty(t, manifest.Gaps)
+}
+
+func TestCompactionIsPacedUntilItIsCancelled(t *testing.T) {
+	n := newSalvageNode(t)
+	manifest := n.BuildRuns(enginetest.GenerateEntries(3000, 1000, 1), enginetest.GenerateEntries(3000, 1000, 2))
+	for partition := range model.PartitionID(100) {
+		n.Merges.SetBacklog(partition, mergequeue.Backlog{Size: 1}) // The rate is then 1 MiB/s.
+	}
+	var results []error
+	isCancelled := false
+	request := engine.CompactionRequest{Manifest: manifest, ID: n.Cluster.AllocateID(), IsCancelled: func() bool { return isCancelled }}
+	n.Compact(enginetest.Partition, request, func(_ table.Compaction, err error) { results = append(results, err) })
+	n.Cluster.RunFor(2 * time.Second)
+	require.Empty(t, results)
+
+	isCancelled = true
+	n.Cluster.RunFor(time.Second)
+	require.Equal(t, []error{context.Canceled}, results)
+	require.Len(t, n.ListFiles(), len(manifest.Files))
+}
+
+func TestCompactionUsesTheBudgetAboveItsFloor(t *testing.T) {
+	n := newSalvageNode(t)
+	manifest := n.BuildRuns(enginetest.GenerateEntries(3000, 1000, 1), enginetest.GenerateEntries(3000, 1000, 2))
+	for partition := range model.PartitionID(100) {
+		n.Merges.SetBacklog(partition, mergequeue.Backlog{Size: 1}) // The rate is then 1 MiB/s.
+	}
+	measureMerge := func(workRate int64) time.Duration {
+		n.SetBudget(transfer.Limits{Rate: 1 << 30, WorkRate: workRate})
+		var elapsed time.Duration
+		startedAt := n.Host.Now()
+		n.Compact(enginetest.Partition, engine.CompactionRequest{Manifest: manifest, ID: n.Cluster.AllocateID()}, func(_ table.Compaction, err error) {
+			require.NoError(t, err)
+			elapsed = n.Host.Now() - startedAt
+		})
+		n.Cluster.RunFor(time.Minute)
+		return elapsed
+	}
+	unlimited := measureMerge(0)
+	require.InEpsilon(t, 2*unlimited, measureMerge(512<<10), 0.2)
+	require.InEpsilon(t, 4*unlimited, measureMerge(1), 0.2, "the floor is a quarter of the rate")
 }
 
 func TestCompactionRepairsInputsInline(t *testing.T) {

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"errors"
 	"math"
 	"slices"
 
@@ -15,10 +14,6 @@ import (
 const (
 	// hashSize and keySetOverhead bound the encoding of one hash, and of the rest of a model.DeletedKeySet besides its filter.
 	hashSize, keySetOverhead = 9, 40
-	// maxMissedKeySize bounds the memory of the deletes that one Build adds. Each counts with its key and missedKeyOverhead.
-	maxMissedKeySize, missedKeyOverhead = 256 << 20, 200
-	// maxUndecidedKeySize bounds the lost blocks of single keys that one Build adds to its manifest.
-	maxUndecidedKeySize = 512 << 10
 	// UnlimitedKeySetSize is the maxSize of model.DeletionQueryVersion. It also permits DeletedKeySet.UndecidedRanges.
 	UnlimitedKeySetSize = math.MaxInt
 )
@@ -126,102 +121,4 @@ func (e *Engine) visitRanges(
 			e.visitRanges(partition, manifest, append([]model.KeyRange{{Start: next, End: ranges[0].End}}, ranges[1:]...), visit, done)
 		}
 	})
-}
-
-// MissedDeletion is the part of a deletion that concerns one file, for a checkpoint that cannot tell its keys.
-type MissedDeletion struct {
-	Blocks []model.LostBlock
-	Keys   *model.DeletedKeySet
-	// Through is at or above the decree of every write that is deleted.
-	Through model.Decree
-	// ranges holds the keys of Blocks, once the deletion is being applied.
-	ranges model.KeyRangeSet
-}
-
-// coversWrite reports whether the write of key at decree is in the decrees and the ranges of the deletion.
-func (d MissedDeletion) coversWrite(key []byte, decree model.Decree) bool {
-	return decree <= d.Through && d.ranges.Contains(key)
-}
-
-// coversSet reports whether entry sets a value that the deletion may remove.
-func (d MissedDeletion) coversSet(entry *model.Entry) bool {
-	return entry.Kind == model.EntrySet && d.coversWrite(entry.Key, entry.Decree) && table.IsKeyDeleted(d.Keys, entry.Key)
-}
-
-// joinBlocks returns d with disjoint Blocks. They all name one block, and differ only in their Keys.
-func (d MissedDeletion) joinBlocks() MissedDeletion {
-	block, ranges := d.Blocks[0], model.JoinBlockKeys(d.Blocks)
-	d.Blocks = nil
-	for _, block.Keys = range ranges {
-		d.Blocks = append(d.Blocks, block)
-	}
-	return d
-}
-
-// LoseRanges makes the ranges of missed new lost blocks, above every write that it may cover. It needs no Keys.
-func (r *BuildRequest) LoseRanges(missed MissedDeletion) {
-	missed.ranges = model.JoinBlockKeys(missed.Blocks)
-	r.Base, r.lost = table.LoseRanges(r.Base, missed.Blocks, r.GetUnusedID()), append(r.lost, missed)
-	r.Entries = slices.DeleteFunc(slices.Clone(r.Entries), func(entry model.Entry) bool { return missed.coversWrite(entry.Key, entry.Decree) })
-}
-
-// applyMissedDeletions finds the keys of each of missed, and then calls next. The ranges of one whose keys it cannot read are lost.
-func (b *build) applyMissedDeletions(missed []MissedDeletion, next func()) {
-	if len(missed) == 0 {
-		// A lost range may have taken a later write of the key, so no delete may lie above it.
-		b.deletes = slices.DeleteFunc(b.deletes, func(entry model.Entry) bool {
-			return slices.ContainsFunc(b.request.lost, func(lost MissedDeletion) bool { return lost.coversWrite(entry.Key, 0) })
-		})
-		next()
-		return
-	}
-	deletion, request := missed[0], &b.request
-	deletion.ranges = model.JoinBlockKeys(deletion.Blocks)
-	undecided := MissedDeletion{Through: deletion.Through}
-	addIfUndecided := func(key []byte) bool {
-		if !model.KeyRangeSet(deletion.Keys.UndecidedRanges).Contains(key) {
-			return false
-		}
-		block := deletion.Blocks[0]
-		block.Keys = table.NewSingleKeyRange(key)
-		undecided.Blocks, b.undecidedSize = append(undecided.Blocks, block), b.undecidedSize+block.Msgsize()
-		return true
-	}
-	for index := range request.Entries {
-		if entry := &request.Entries[index]; len(deletion.Keys.UndecidedRanges) > 0 && deletion.coversSet(entry) {
-			addIfUndecided(entry.Key)
-		}
-	}
-	b.engine.visitRanges(b.partition.id, request.Readable, deletion.ranges, func(key []byte, decree model.Decree) bool {
-		if decree <= deletion.Through && table.IsKeyDeleted(deletion.Keys, key) && !addIfUndecided(key) {
-			b.deletes = append(b.deletes, model.Entry{Kind: model.EntryDelete, Decree: decree, Key: slices.Clone(key)})
-			b.deleteSize += len(key) + missedKeyOverhead
-		}
-		return b.deleteSize <= maxMissedKeySize
-	}, func(isComplete bool, err error) {
-		switch {
-		case err != nil && !errors.Is(err, table.ErrDamaged):
-			b.done(err)
-			return
-		case isComplete && (len(undecided.Blocks) == 0 || b.undecidedSize <= maxUndecidedKeySize):
-			if len(undecided.Blocks) > 0 {
-				request.LoseRanges(undecided.joinBlocks())
-			}
-			b.deletedBlocks = append(b.deletedBlocks, deletion.Blocks...)
-			request.deleteEntries(deletion)
-		default:
-			request.LoseRanges(deletion)
-		}
-		b.applyMissedDeletions(missed[1:], next)
-	})
-}
-
-// deleteEntries replaces each set that missed covers by a delete.
-func (r *BuildRequest) deleteEntries(missed MissedDeletion) {
-	r.Entries = slices.Clone(r.Entries)
-	for index := range r.Entries {
-		if entry := &r.Entries[index]; missed.coversSet(entry) {
-			entry.Kind, entry.Value, entry.ExpiresAt = model.EntryDelete, nil, 0
-		}
-	}
 }

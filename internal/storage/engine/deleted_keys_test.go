@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -12,7 +13,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine/enginetest"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 // describeLostBlocks returns the deletion of the lost blocks of manifest, which are in one file.
@@ -85,17 +85,6 @@ func TestKeySetIsOmittedUnlessItIsComplete(t *testing.T) {
 	})
 }
 
-func TestMissedDeletionLosesItsRangeIfTheCopyCannotReadIt(t *testing.T) {
-	n := newSalvageNode(t)
-	older, updates := generateSparseRuns()
-	manifest, stale := n.BuildRuns(older, updates), n.BuildRuns(older)
-	n.DamageBlock(manifest.Files[0], 0)
-	n.DamageBlock(stale.Files[0], 0)
-	stale = buildWithMissedDeletion(t, n, engine.BuildRequest{Base: stale}, describeLostBlocks(n, manifest, 128<<10))
-	_, _, err := n.GetValue(stale, string(updates[5].Key))
-	require.ErrorIs(t, err, table.ErrDamaged)
-}
-
 // The key was written again after the first deletion, and the second has no key set.
 func TestMissedDeletionDoesNotHideALaterLostRange(t *testing.T) {
 	n := newSalvageNode(t)
@@ -153,14 +142,83 @@ func TestKeySetBesideAnotherLostBlockKeepsEveryIntactKey(t *testing.T) {
 
 func TestMissedDeletionOverTheCopysOwnLostBlock(t *testing.T) {
 	n := newSalvageNode(t)
-	older, updates := generateSparseRuns()
-	manifest, stale := n.BuildRuns(older, updates), n.BuildRuns(older)
-	n.DamageBlock(manifest.Files[0], 0)
-	n.DamageBlock(stale.Files[0], 0)
-	key := string(older[101].Key)
-	_, _, err := n.GetValue(stale, key)
-	require.NoError(t, err)
-	stale = buildWithMissedDeletion(t, n, engine.BuildRequest{Base: stale}, describeLostBlocks(n, manifest, engine.UnlimitedKeySetSize))
-	_, _, err = n.GetValue(stale, key)
-	knownbug.ExpectSymptom(t, 154, err != nil, "an intact key in the range of a missed deletion answers DAMAGED")
+	for seed := range 24 {
+		older, updates := generateSparseRuns()
+		manifest := n.BuildRuns(older, updates)
+		stale := n.BuildRuns([][][]model.Entry{{older}, {older, updates}, {older, updates[:5], updates[5:]}}[seed%3]...)
+		n.DamageBlock(manifest.Files[0], 0)
+		missed := describeLostBlocks(n, manifest, engine.UnlimitedKeySetSize)
+		approved := n.BuildManifest(manifest, nil, missed.Blocks...)
+		file, block := stale.Files[seed/3%2*(len(stale.Files)-1)], int64(seed/6)
+		n.DamageBlock(file, block)
+		built := buildWithMissedDeletion(t, n, engine.BuildRequest{Base: stale}, missed)
+
+		checkKeys := func() (damagedCount int) {
+			for _, entry := range older {
+				key := string(entry.Key)
+				_, isSpared, err := n.GetValue(approved, key)
+				require.NoError(t, err)
+				expected, _, staleErr := n.GetValue(stale, key)
+				value, isFound, err := n.GetValue(built, key)
+				if err != nil {
+					require.ErrorIs(t, err, table.ErrDamaged)
+					require.Error(t, staleErr, "seed %d: the intact key %s answers DAMAGED", seed, key)
+					damagedCount++
+				} else if require.Equal(t, isSpared, isFound, "seed %d, key %s", seed, key); isFound {
+					require.Equal(t, expected, value, "seed %d, key %s", seed, key)
+				}
+			}
+			return damagedCount
+		}
+		if damagedCount := checkKeys(); block == 0 {
+			require.Positive(t, damagedCount, "seed %d", seed)
+		}
+
+		// An intact table with the same records stands for a repair of the block.
+		repaired := *built
+		repaired.Files = slices.Clone(built.Files)
+		if index := slices.Index(built.Files, file); index >= 0 {
+			repaired.Files[index] = n.BuildRuns(older).Files[0]
+		}
+		for _, entry := range older {
+			_, isSpared, _ := n.GetValue(approved, string(entry.Key))
+			_, isFound, _ := n.GetValue(&repaired, string(entry.Key))
+			require.True(t, isSpared || !isFound, "seed %d: a repair restores the deleted key %s", seed, entry.Key)
+		}
+	}
+}
+
+// buildWithSparedKeys applies a deletion of keyCount keys of keySize bytes that spares each hundredth, and checks a sample.
+func buildWithSparedKeys(t *testing.T, keyCount, keySize int, undecidedRanges []model.KeyRange, expectedErr error) {
+	n := newSalvageNode(t)
+	entries, keys := make([]model.Entry, keyCount), &model.DeletedKeySet{UndecidedRanges: undecidedRanges}
+	for index := range entries {
+		entries[index] = model.Entry{Kind: model.EntrySet, Key: fmt.Appendf(nil, "%0*d", keySize, index), Value: []byte("value")}
+		if index%100 == 0 {
+			keys.SparedHashes = append(keys.SparedHashes, table.HashKey(entries[index].Key))
+		}
+	}
+	slices.Sort(keys.SparedHashes)
+	entries = numberEntries(1, entries)
+	missed := engine.MissedDeletion{Blocks: []model.LostBlock{{Keys: model.KeyRange{End: []byte("9")}}}, Keys: keys, Through: model.Decree(2 * keyCount)}
+	built := buildWithMissedDeletion(t, n, engine.BuildRequest{Base: n.BuildRuns(entries[:keyCount-200]), Entries: entries[keyCount-200:]}, missed)
+	require.Len(t, built.Gaps, len(undecidedRanges))
+	for index, entry := range slices.Concat(entries[:400], entries[keyCount-400:]) {
+		value, isFound, err := n.GetValue(built, string(entry.Key))
+		if index%100 == 0 {
+			require.NoError(t, err)
+			require.Equal(t, "value", value)
+		} else {
+			require.ErrorIs(t, err, expectedErr)
+			require.False(t, isFound)
+		}
+	}
+}
+
+func TestMissedDeletionWithMoreUndecidedKeysThanAManifestHolds(t *testing.T) {
+	buildWithSparedKeys(t, 10_000, 20, []model.KeyRange{{End: []byte("9")}}, table.ErrDamaged)
+}
+
+func TestMissedDeletionOfMoreThanAMillionKeys(t *testing.T) {
+	buildWithSparedKeys(t, 1_320_000, 8, nil, nil)
 }

@@ -5,7 +5,10 @@
 package engine
 
 import (
+	"math"
+
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/mergequeue"
 	"github.com/pinecrest-freight/salvor/internal/storage/scrub"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
@@ -14,12 +17,12 @@ import (
 // Engine runs the table operations of one node.
 type Engine struct {
 	*transfer.Manager
+	// Merges admits and paces compactions. The node's primaries report their writes and backlogs to it.
+	Merges     mergequeue.Queue
 	partitions map[model.PartitionID]*partitionState
 	// Each kind of work has its own pool, so that none waits behind a slower kind.
 	readPool, scanPool, buildPool, compactionPool transfer.WorkerPool
-	// compactionSlots bounds the compactions that have partial output on the disk.
-	compactionSlots transfer.Semaphore
-	space           spaceState
+	space                                         spaceState
 }
 
 type partitionState struct {
@@ -31,12 +34,12 @@ type partitionState struct {
 
 // New returns the Engine of store.
 func New(host transfer.Host, store *table.Store) *Engine {
-	e := &Engine{partitions: map[model.PartitionID]*partitionState{}, compactionSlots: transfer.Semaphore{Available: maxCompactionCount}}
+	e := &Engine{partitions: map[model.PartitionID]*partitionState{}, space: spaceState{slackSize: math.MaxInt64}}
 	e.Manager = transfer.NewManager(host, store, func(id model.PartitionID, getManifest func(model.PartitionID) *model.Manifest, done func()) {
 		e.Scrub(getManifest, []model.PartitionID{id}, false, done)
 	})
 	e.readPool, e.scanPool = e.NewWorkerPool(32), e.NewWorkerPool(maxRunningScanCount)
-	e.buildPool, e.compactionPool = e.NewWorkerPool(8), e.NewWorkerPool(maxCompactionCount)
+	e.buildPool, e.compactionPool = e.NewWorkerPool(8), e.NewWorkerPool(compactionWorkerCount)
 	return e
 }
 
@@ -50,9 +53,4 @@ func (e *Engine) getPartition(id model.PartitionID) *partitionState {
 		e.partitions[id] = &partitionState{id: id}
 	}
 	return e.partitions[id]
-}
-
-// IsWritingTables reports whether a build or a compaction is running.
-func (e *Engine) IsWritingTables() bool {
-	return e.buildPool.IsRunning() || e.compactionPool.IsRunning()
 }

@@ -26,6 +26,8 @@ type mergeJob struct {
 	gapPolicy gapPolicy
 	// unrepairable is as in SalvageRequest.
 	unrepairable []model.LostBlock
+	// pace, if set, runs after each step that has written size bytes. next continues the merge, or aborts it with an error.
+	pace func(size int64, next func(error))
 	// done receives table.ErrDamaged if gapPolicy forbids a gap that the merge needs.
 	done func(table.Compaction, error)
 }
@@ -36,20 +38,27 @@ func (e *Engine) runMerge(job *mergeJob) {
 		finished, err = job.merge.Advance()
 		return err
 	}, func(err error) {
-		// A merge never waits for the budget, since writes depend on it. The rebuild yields instead, down to its floor.
 		readBytes, writtenBytes := job.merge.TakeByteCounts()
-		e.ChargeDisk(writtenBytes, readBytes)
-		switch {
-		case finished:
-			job.done(job.merge.GetResult(), nil)
-		case err == nil:
-			e.runMerge(job)
-		case errors.Is(err, table.ErrDamaged) && job.gapPolicy != allowNoGaps:
-			e.skipLostBlocks(job, err)
-		default:
-			e.abortMerge(job, err)
+		if err != nil || job.pace == nil {
+			e.ChargeDisk(writtenBytes, readBytes)
+			e.continueMerge(job, finished, err)
+			return
 		}
+		job.pace(writtenBytes, func(err error) { e.continueMerge(job, finished && err == nil, err) })
 	})
+}
+
+func (e *Engine) continueMerge(job *mergeJob, isFinished bool, err error) {
+	switch {
+	case isFinished:
+		job.done(job.merge.GetResult(), nil)
+	case err == nil:
+		e.runMerge(job)
+	case errors.Is(err, table.ErrDamaged) && job.gapPolicy != allowNoGaps:
+		e.skipLostBlocks(job, err)
+	default:
+		e.abortMerge(job, err)
+	}
 }
 
 // skipLostBlocks tries a last repair of the lost blocks in the file that cause names, and then turns those

@@ -14,6 +14,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine/enginetest"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -216,7 +217,7 @@ func (m *referenceModel) checkScan(t *rapid.T) {
 }
 
 func checkModel(t *testing.T, withLoss bool) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		cluster := enginetest.NewMemoryCluster(t, rapid.SampledFrom([]int{64, 256, 4096}).Draw(t, "blockSize"), 2)
 		defer cluster.Close()
 		cluster.Random = rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))

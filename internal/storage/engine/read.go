@@ -57,6 +57,16 @@ func (e *Engine) runLookup(
 	}), func(err error) { done(version, err) })
 }
 
+// ReadForClient runs read, which reads only manifest, on a worker. It repeats read after each repair, and fails like LookupForClient.
+// A large read shares the few workers of scans.
+func (e *Engine) ReadForClient(partition model.PartitionID, manifest *model.Manifest, isLarge bool, read func() error, done func(error)) {
+	if isLarge {
+		e.runRead(&e.scanPool, partition, manifest, e.limitQueueTime(ErrScansOverloaded, read), done)
+	} else {
+		e.runRead(&e.readPool, partition, manifest, e.limitQueueTime(ErrOverloaded, read), done)
+	}
+}
+
 // Scan returns the live keys from start on, in order. It returns fewer than limit only at the end, and
 // fails like Lookup.
 func (e *Engine) Scan(
@@ -83,12 +93,11 @@ func (e *Engine) ExportKeys(partition model.PartitionID, manifest *model.Manifes
 
 // ListKeys returns one page of the live keys of manifest and the later entries, which must not change. It fails like Lookup.
 func (e *Engine) ListKeys(
-	partition model.PartitionID, manifest *model.Manifest, entries []model.Entry, start []byte, limit int, now model.ClusterTime,
-	done func(table.KeyPage, error),
+	partition model.PartitionID, manifest *model.Manifest, entries []model.Entry, query table.KeyQuery, done func(table.KeyPage, error),
 ) {
 	var page table.KeyPage
 	e.runRead(&e.scanPool, partition, manifest, e.limitQueueTime(ErrScansOverloaded, func() (err error) {
-		page, err = e.Store.ListKeys(partition, manifest, entries, start, limit, now)
+		page, err = e.Store.ListKeys(partition, manifest, entries, query)
 		return err
 	}), func(err error) { done(page, err) })
 }

@@ -24,7 +24,7 @@ func TestClientReadThatHasWaitedTooLongDoesNotStart(t *testing.T) {
 	}
 	for range readCount {
 		node.LookupForClient(enginetest.Partition, nil, nil, func(_ table.Version, err error) { countResult(err) })
-		node.ListKeys(enginetest.Partition, &model.Manifest{}, nil, nil, 1, 0, func(_ table.KeyPage, err error) { countResult(err) })
+		node.ListKeys(enginetest.Partition, &model.Manifest{}, nil, table.KeyQuery{Limit: 1}, func(_ table.KeyPage, err error) { countResult(err) })
 	}
 	start := c.Time
 	c.RunFor(0)

@@ -41,7 +41,7 @@ func (r *SalvageRequest) indexRanges() {
 
 // AddEntry appends a copy of entry, if one of Ranges needs its write or its position.
 func (r *SalvageRequest) AddEntry(entry model.Entry) {
-	if r.indexRanges(); r.decrees[entry.Decree] || r.keys.Contains(entry.Key) {
+	if r.indexRanges(); r.decrees[entry.Decree] || r.keys.IsWrittenBy(&entry) {
 		entry.Key, entry.Value = slices.Clone(entry.Key), slices.Clone(entry.Value)
 		r.Entries = append(r.Entries, entry)
 	}

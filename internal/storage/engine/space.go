@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/mergequeue"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -13,16 +14,23 @@ const (
 	// A merge leaves as much space as its output for the log and for flushes, up to 1/mergeMarginDivisor of the tables, within
 	// minMergeMargin and maxMergeMargin. With more, the step that holds all newer runs would not fit in a full node's reserve.
 	minMergeMargin, maxMergeMargin, mergeMarginDivisor = 8 << 20, 64 << 20, 32
+	// The reserve of a small node has only 1/maxMarginDivisor of the tables for that margin.
+	maxMarginDivisor = 8
 	// Space is low once less than 1/lowSpaceDivisor of the tables' size would be free during a full merge.
 	lowSpaceDivisor = 4
-	// Concurrent catch-ups leave 1/catchUpMarginDivisor of the tables' size free.
-	catchUpMarginDivisor = 3
+	// Garbage also counts more once less than 1/lowSlackDivisor of it is free above the reserve, which is larger on a small node.
+	lowSlackDivisor = 8
+	// Concurrent catch-ups leave 1/catchUpMarginDivisor of the tables' size free. Those that are a small part of the node leave
+	// 1/minCatchUpMarginDivisor, and catchUpMarginFactor times their own size.
+	catchUpMarginDivisor, minCatchUpMarginDivisor, catchUpMarginFactor = 3, 16, 2
 )
 
 // spaceState accounts for the free space of the disk.
 type spaceState struct {
 	// mergeSize is the space that the running merges have reserved.
 	mergeSize int64
+	// slackSize is as in SetSlack.
+	slackSize int64
 	// freeSize is valid until expiresAt.
 	freeSize  int64
 	expiresAt time.Duration
@@ -42,7 +50,9 @@ func (e *Engine) HasSpaceForMerge(size int64) bool {
 		return true
 	}
 	available := e.getFreeSize() - e.space.mergeSize - e.GetStats().BytesUnshipped
-	return size+min(size, max(e.Store.GetCompleteBytes()/mergeMarginDivisor, minMergeMargin), maxMergeMargin) <= available
+	tableSize := e.Store.GetCompleteBytes()
+	margin := min(max(tableSize/mergeMarginDivisor, minMergeMargin), maxMergeMargin, tableSize/maxMarginDivisor)
+	return size+min(size, margin) <= available
 }
 
 // HasSpaceForFullMerge reports whether a full merge of manifest could still start once addedSize more bytes are in use.
@@ -59,9 +69,14 @@ func (e *Engine) HasSpaceForCatchUp(size int64) bool {
 	stats := e.GetStats()
 	reserved, margin := stats.FetchedFileBytes, int64(0)
 	if stats.IsCopying {
-		margin = stats.TableBytes / catchUpMarginDivisor
+		margin = getCatchUpMargin(stats.TableBytes, size+reserved)
 	}
 	return size == 0 || size+reserved+margin <= e.getFreeSize()-e.space.mergeSize
+}
+
+// getCatchUpMargin returns the space that a node with tableSize bytes of tables keeps free while it fetches fetchedSize bytes.
+func getCatchUpMargin(tableSize, fetchedSize int64) int64 {
+	return min(tableSize/catchUpMarginDivisor, tableSize/minCatchUpMarginDivisor+catchUpMarginFactor*fetchedSize)
 }
 
 // HasSpaceForNewCopy reports whether the disk can take the tables of manifest that it has not begun to fetch. The margin was
@@ -79,4 +94,16 @@ func (e *Engine) HasSpaceForNewCopy(partition model.PartitionID, manifest *model
 // IsSpaceLow reports whether no merge of manifest that is due should be delayed.
 func (e *Engine) IsSpaceLow(manifest *model.Manifest) bool {
 	return e.getFreeSize()-table.GetNewerSize(manifest) < e.Store.GetCompleteBytes()/lowSpaceDivisor
+}
+
+// SetSlack sets the size of the further garbage that would make the node full, once its running copies have arrived.
+func (e *Engine) SetSlack(size int64) { e.space.slackSize = size }
+
+// GetSpace returns the pressure of this node's disk on the merges of manifest.
+func (e *Engine) GetSpace(manifest *model.Manifest) mergequeue.Space {
+	tableSize := e.Store.GetCompleteBytes()
+	if !e.IsSpaceLow(manifest) && e.space.slackSize >= tableSize/lowSlackDivisor {
+		return mergequeue.SpaceSufficient
+	}
+	return mergequeue.GetLowSpace(tableSize, e.space.slackSize)
 }

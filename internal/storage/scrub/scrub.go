@@ -14,14 +14,10 @@ import (
 )
 
 const (
-	// MinRate is the bytes per second of a throttled scrub, unless SetRate raises it.
+	// MinRate is the bytes per second of a throttled scrub while the budget permits, unless SetPace raises it.
 	MinRate = 4 << 20
-	// During a rebuild a throttled scrub takes at most 1/scrubShareDivisor of the budget, or minRebuildScrubRate.
-	scrubShareDivisor, minRebuildScrubRate = 16, 64 << 10
 	// Its reads occupy the device for at most 1/scrubDutyDivisor of the time.
-	scrubDutyDivisor = 2
-	// maxScrubLag is how much of a delay it makes up for.
-	maxScrubLag        = 100 * time.Millisecond
+	scrubDutyDivisor   = 2
 	throttledChunkSize = 512 << 10
 
 	unthrottledChunkSize   = 8 << 20
@@ -32,9 +28,8 @@ const (
 type Pass struct {
 	manager     *transfer.Manager
 	getManifest func(model.PartitionID) *model.Manifest
-	// rate is in bytes per second, or 0 for no limit. The next read starts at readTime.
-	rate     int64
-	readTime time.Duration
+	// pace has a Rate of 0 if the pass is not throttled.
+	pace transfer.WorkStep
 	// queue holds the partitions that no worker has started, and blockCounts what each has added to the total.
 	queue       []model.PartitionID
 	blockCounts []int64
@@ -74,7 +69,8 @@ func Start(
 	s := &Pass{manager: m, getManifest: getManifest, queue: partitions, workerCount: unthrottledWorkerCount, done: done}
 	s.losses = map[model.PartitionID]partitionLoss{}
 	if throttled {
-		s.workerCount, s.rate, s.readTime = 1, MinRate, m.Host.Now()
+		s.workerCount = 1
+		s.SetPace(transfer.ScrubWork, MinRate, 0)
 	}
 	for index, id := range partitions {
 		s.blockCounts = append(s.blockCounts, countBlocks(transfer.ReplaceNil(getManifest(id)).Files...))
@@ -86,8 +82,10 @@ func Start(
 	return s
 }
 
-// SetRate sets the bytes per second of a throttled scrub.
-func (s *Pass) SetRate(rate int64) { s.rate = max(rate, MinRate) }
+// SetPace throttles the pass to rate bytes per second. During a rebuild, floor applies only to transfer.RequestedScrubWork.
+func (s *Pass) SetPace(kind transfer.WorkKind, rate, floor int64) {
+	s.pace = transfer.WorkStep{Kind: kind, Rate: max(rate, MinRate), Floor: floor}
+}
 
 // SetFileCallback has callback called for each file whose every block is then intact, repaired or known to be lost.
 func (s *Pass) SetFileCallback(callback func(model.PartitionID, model.TableFile)) {
@@ -182,7 +180,7 @@ func (w *scrubWorker) checkChunk() {
 		return
 	}
 	chunkSize := int64(unthrottledChunkSize)
-	if w.rate > 0 {
+	if w.pace.Rate > 0 {
 		chunkSize = throttledChunkSize
 	}
 	span := table.Span{First: w.nextBlock, Count: min(chunkSize/file.BlockSize, layout.BlockCount-w.nextBlock)}
@@ -245,19 +243,16 @@ func (w *scrubWorker) countResult(layout table.Layout, span table.Span, result t
 
 // advanceAfterPause charges a throttled read of size bytes to the budget. The time of a repair is not the device's.
 func (w *scrubWorker) advanceAfterPause(startTime time.Duration, size int64, hasRepaired bool) {
-	m, rate := w.manager, w.rate
-	if rate == 0 {
+	m, step := w.manager, w.pace
+	if step.Rate == 0 {
 		w.advance()
 		return
 	}
-	if m.IsRebuilding() {
-		rate = min(rate, max(m.GetBudget().Rate/scrubShareDivisor, minRebuildScrubRate))
+	if step.Size = size; m.IsRebuilding() && step.Kind != transfer.RequestedScrubWork {
+		step.Floor = 0
 	}
-	m.ChargeDisk(0, size)
-	now, interval := m.Host.Now(), transfer.GetTransferTime(size, rate)
-	if !hasRepaired {
-		interval = max(interval, scrubDutyDivisor*(now-startTime))
+	if !hasRepaired && step.Kind != transfer.RequestedScrubWork {
+		step.MinPause = (scrubDutyDivisor - 1) * (m.Host.Now() - startTime)
 	}
-	w.readTime = max(w.readTime, startTime-maxScrubLag) + interval
-	m.Host.RunAfter(max(w.readTime-now, 0), w.advance)
+	m.PaceWork(step, w.advance)
 }

@@ -61,22 +61,6 @@ func BenchmarkMerge(b *testing.B) {
 	}
 }
 
-// BenchmarkGet reads 110 MB in four runs through a cache of 16 MB. The files are in the page cache.
-func BenchmarkGet(b *testing.B) {
-	store := openDiskStore(b, Options{CacheSize: 16 << 20})
-	manifest := buildInterleavedRuns(b, store, 400_000)
-	for name, keyCount := range map[string]int{"cached": 1000, "uncached": 400_000} {
-		b.Run(name, func(b *testing.B) {
-			random := rand.New(rand.NewPCG(1, 1))
-			for b.Loop() {
-				if _, found, err := store.Get(testPartition, manifest, formatKey(random.IntN(keyCount))); !found {
-					b.Fatalf("key not found, error %v", err)
-				}
-			}
-		})
-	}
-}
-
 // BenchmarkColdAbsentGet reports the KiB of sectors that a lookup of an absent key reads through a new store, from 13
 // runs of 600 MB in all.
 func BenchmarkColdAbsentGet(b *testing.B) {

@@ -36,15 +36,30 @@ func (h *handle) checkSpan(span Span) error {
 // ReadExtents returns the readable blocks of span for another node, and the bad blocks that it met. A
 // complete file's blocks below a bad page are returned as unverified, because the receiver may have the
 // page. So are the intact filter segments of a bad block. The extents refer to buffer, which has the size of span.
-func (s *Store) ReadExtents(
+func (s *Store) ReadExtents(partition model.PartitionID, file *model.TableFile, span Span, buffer []byte) ([]wire.Extent, []int64, error) {
+	return s.readExtents(partition, file, span, buffer, false)
+}
+
+// ReadExtentsInBackground is ReadExtents from the device. It uses the page cache only for a span with a bad block, of which that
+// may have a good copy.
+func (s *Store) ReadExtentsInBackground(
 	partition model.PartitionID, file *model.TableFile, span Span, buffer []byte,
+) ([]wire.Extent, []int64, error) {
+	if extents, bad, err := s.readExtents(partition, file, span, buffer, true); err == nil && len(bad) == 0 {
+		return extents, nil, nil
+	}
+	return s.ReadExtents(partition, file, span, buffer)
+}
+
+func (s *Store) readExtents(
+	partition model.PartitionID, file *model.TableFile, span Span, buffer []byte, readsDevice bool,
 ) (extents []wire.Extent, bad []int64, err error) {
 	complete := s.GetPresence(GetKey(partition, file)) == wire.FileComplete
 	err = s.useFile(partition, file, false, func(h *handle) error {
 		if err := h.checkSpan(span); err != nil {
 			return err
 		}
-		v := verifier{handle: h}
+		v := verifier{handle: h, readsDevice: readsDevice}
 		extentEnd := int64(-1)
 		return v.readBlocks(span.First, buffer, func(block int64, data []byte, err error) error {
 			corruption := AsCorruption(err)
@@ -113,13 +128,10 @@ func (s *Store) WriteExtent(partition model.PartitionID, file *model.TableFile, 
 			start = end + 1
 		}
 		if h.unsyncedBytes.Load() < syncInterval && s.getState(key) == statePartial {
-			return h.writeBackIfDue()
+			return nil
 		}
 		if err := h.sync(); err != nil {
 			return err
-		}
-		if s.getState(key) == statePartial {
-			h.file.ReleaseCache() // A large copy would otherwise displace the pages that reads need.
 		}
 		return s.disk.syncDirectory()
 	})
@@ -154,42 +166,30 @@ func (h *handle) writeBlocks(first int64, data []byte) error {
 		return nil
 	}
 	defer h.unsyncedBytes.Add(int64(len(data)))
-	defer h.dirtyBytes.Add(int64(len(data)))
-	if _, err := h.file.WriteAt(data, first*h.layout.BlockSize); err != nil {
+	if err := h.writeAt(data, first*h.layout.BlockSize); err != nil {
 		return err
 	}
 	firstMirrored := max(first, h.layout.mirrorStart)
 	if skipped := (firstMirrored - first) * h.layout.BlockSize; skipped < int64(len(data)) {
-		_, err := h.file.WriteAt(data[skipped:], h.layout.getMirrorOffset(firstMirrored))
-		return err
+		return h.writeAt(data[skipped:], h.layout.getMirrorOffset(firstMirrored))
 	}
 	return nil
+}
+
+// writeAt repairs a complete file through the page cache, which concurrent reads use too.
+func (h *handle) writeAt(data []byte, offset int64) error {
+	if h.store.getState(GetKey(h.partition, &h.descriptor)) == statePartial {
+		return h.noteSyncResult(h.store.disk.writeInBackground(h.file, data, offset))
+	}
+	_, err := h.file.WriteAt(data, offset)
+	return err
 }
 
 func (h *handle) sync() error {
 	h.entry.syncMutex.Lock()
 	defer h.entry.syncMutex.Unlock()
 	h.unsyncedBytes.Store(0)
-	h.dirtyBytes.Store(0)
 	return h.noteSyncResult(h.store.disk.runSync(h.file.Sync))
-}
-
-// writeBackIfDue also holds a copy to the speed of the device, so that its bytes queue at their source.
-func (h *handle) writeBackIfDue() error {
-	if h.dirtyBytes.Load() < writeBackInterval {
-		return nil
-	}
-	h.entry.syncMutex.Lock()
-	defer h.entry.syncMutex.Unlock()
-	if h.dirtyBytes.Load() < writeBackInterval {
-		return nil
-	}
-	writeBack := func() error { return h.noteSyncResult(h.store.disk.runSync(h.file.WriteBack)) }
-	if h.dirtyBytes.Swap(0) >= minOverlappedSize {
-		return writeBack() // Only a fast copy has extents of this size, and it needs the device busy.
-	}
-	defer h.store.disk.lockWriteBackSlot().Unlock()
-	return cmp.Or(writeBack(), writeBack()) // The second call waits for the first.
 }
 
 func (h *handle) noteSyncResult(err error) error {

@@ -24,8 +24,12 @@ const (
 
 type catalogEntry struct {
 	state fileState
-	// cacheNumber names the file in the block cache.
-	cacheNumber uint64
+	// digest names the file in the cache. It is zero until the file has been opened.
+	digest      model.Digest
+	filterUsage filterUsage
+	// hasHadDamage is set once a block of the complete file was bad. Lookups then skip neither its digest pages nor its
+	// filter, so that the keys that fail are exactly those of a loss report.
+	hasHadDamage atomic.Bool
 	// hasLostWrites is set when a sync fails, or the file is closed with writes whose failure nobody would
 	// learn of. A verification of the whole file clears it.
 	hasLostWrites atomic.Bool
@@ -65,12 +69,14 @@ func (s *Store) setStateLocked(key FileKey, state fileState) {
 	}
 	entry := entries[key]
 	if entry == nil {
-		s.entryCount++
-		entry = &catalogEntry{cacheNumber: s.entryCount}
+		entry = &catalogEntry{}
 		entries[key] = entry
+		s.partitionBytes[key.Partition] += key.Size
 	}
 	if entry.state == stateComplete {
 		s.completeBytes -= key.Size
+	} else {
+		entry.hasHadDamage.Store(false) // The blocks that a partial file lacks are no damage.
 	}
 	entry.state = state
 	switch state {
@@ -78,7 +84,9 @@ func (s *Store) setStateLocked(key FileKey, state fileState) {
 		s.completeBytes += key.Size
 	case stateAbsent:
 		s.handles.Remove(key)
+		s.cache.removeFile(entry.digest)
 		delete(entries, key)
+		s.partitionBytes[key.Partition] -= key.Size
 	}
 }
 
@@ -118,6 +126,13 @@ func (s *Store) GetCompleteBytes() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.completeBytes
+}
+
+// GetPartitionBytes returns the final size of all files of partition on the disk. It performs no I/O.
+func (s *Store) GetPartitionBytes(partition model.PartitionID) int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.partitionBytes[partition]
 }
 
 // Detach makes a file absent at once, with no I/O. No write to the file may be running. Purge frees its

@@ -43,7 +43,7 @@ func (s *Store) ReadGapFilter(partition model.PartitionID, manifest *model.Manif
 	for index := range segmentCount {
 		segment := source.Segments[index]
 		if !isSegmentLost(source, index) {
-			if segment, err = s.getFilterSegment(&source.File, index, s.newSegmentReader(partition, &source.File)); err != nil {
+			if segment, err = s.getFilterSegment(partition, &source.File, index); err != nil {
 				return nil, err
 			}
 		} else if segment == nil {
@@ -75,9 +75,33 @@ func (s *Store) VisitKeys(
 	return next, err
 }
 
-// AddDeletes adds deletes to a flush before its first Advance. They are older than its entries, and do not change its Through.
-func (m *Merge) AddDeletes(deletes []model.Entry) {
-	if len(deletes) > 0 {
-		m.unsorted = slices.Concat(deletes, m.unsorted)
+// RecordAction tells what NewDeletion writes for a record.
+type RecordAction uint8
+
+// Record actions.
+const (
+	RecordCopied RecordAction = iota
+	RecordOmitted
+	// RecordDeleted writes a delete with the record's decree.
+	RecordDeleted
+)
+
+// NewDeletion is like NewExtraction, but calls selectAction for each record, deletes included. Its result applies to any
+// manifest, above every layer.
+func (s *Store) NewDeletion(
+	partition model.PartitionID, manifest *model.Manifest, keys model.KeyRangeSet, through model.Position, id model.FileID,
+	selectAction func(key []byte, decree model.Decree) RecordAction,
+) *Merge {
+	merge := s.NewExtraction(partition, manifest, nil, keys, through, id)
+	merge.isOldest, merge.result.isFlush, merge.selectAction = false, true, selectAction
+	return merge
+}
+
+// applyAction changes r as selectAction demands, and reports whether the output has it.
+func (m *Merge) applyAction(r *record) bool {
+	action := m.selectAction(r.key, r.decree)
+	if action == RecordDeleted {
+		r.deleted, r.value, r.expiresAt = true, nil, 0
 	}
+	return action != RecordOmitted
 }

@@ -14,11 +14,6 @@ import (
 const (
 	// syncInterval is the number of bytes after which a growing file is synced. It bounds what a power cut takes from a copy.
 	syncInterval = 8 << 20
-	// writeBackInterval is the number of bytes after which a growing file is written to the device. It bounds the bytes
-	// behind which a sync of the log waits.
-	writeBackInterval = 64 << 10
-	// A write-back of at least minOverlappedSize bytes overlaps with the next writes.
-	minOverlappedSize = 512 << 10
 )
 
 // disk changes the table directory, and shares its syncs among concurrent callers.
@@ -27,9 +22,8 @@ type disk struct {
 	changeCount   atomic.Uint64
 	syncMutex     sync.Mutex
 	syncedChanges uint64
-	// writeBackSlots bounds the concurrent write-backs of copies, which take the slots in turn.
-	writeBackSlots [2]sync.Mutex
-	writeBackCount atomic.Uint64
+	// deviceSlots has an element for each background request in flight.
+	deviceSlots chan struct{}
 	// syncFailure is the first failed sync whose error is EIO. It takes the store out of service.
 	syncFailure atomic.Pointer[error]
 }
@@ -52,12 +46,6 @@ func (d *disk) create(path string) (vfs.File, error) {
 func (d *disk) rename(oldPath, newPath string) error {
 	defer d.changeCount.Add(1)
 	return d.fs.Rename(oldPath, newPath)
-}
-
-func (d *disk) lockWriteBackSlot() *sync.Mutex {
-	slot := &d.writeBackSlots[d.writeBackCount.Add(1)%uint64(len(d.writeBackSlots))]
-	slot.Lock()
-	return slot
 }
 
 func (d *disk) runSync(sync func() error) error {

@@ -22,6 +22,9 @@
 //
 // A mirrored block has one index and two offsets. It is bad only when both are.
 //
+// An entry of the sstable's index may have one block property: the little-endian XXH3 of each block that ends after the
+// start of the previous entry's data, and not after the start of its own.
+//
 // In format 2 the filter follows the sstable, from a multiple of 512 bytes on. A segment's checksum is the XXH3 of
 // the XXH3 of its bits, TableFile.FilterSeed and its index.
 //
@@ -31,5 +34,6 @@
 //	+---------+------------+--------------+-----+-----------------+----------------+
 //
 // A record's header is the sstable's sequence number, which is its decree, and its kind: SET, DEL, or SETWITHDEL for a
-// value that starts with an expiry of 8 bytes.
+// value that starts with an expiry of 8 bytes. A record that is no string has the kind MERGE, and its value starts with its
+// model.ValueType and with its expiry as a uvarint.
 package table

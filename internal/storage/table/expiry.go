@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -11,6 +12,9 @@ import (
 type expiryDistribution struct {
 	totalSize int64
 	expiring  []expiringBytes
+	// owner is the key of the last collection. Its elements follow it, and count with ownerExpiry.
+	owner       []byte
+	ownerExpiry model.ClusterTime
 }
 
 type expiringBytes struct {
@@ -20,8 +24,14 @@ type expiringBytes struct {
 
 func (d *expiryDistribution) addRecord(r *record) {
 	size := int64(len(r.key)+len(r.value)) + 1
-	if d.totalSize += size; r.expiresAt != 0 {
-		d.expiring = append(d.expiring, expiringBytes{r.expiresAt, size})
+	expiresAt := r.expiresAt
+	if r.valueType.IsCollection() {
+		d.owner, d.ownerExpiry = append(d.owner[:0], r.key...), r.expiresAt
+	} else if r.valueType == model.TypeElement && d.ownerExpiry != 0 && bytes.Equal(model.GetOwner(r.key), d.owner) {
+		expiresAt = d.ownerExpiry
+	}
+	if d.totalSize += size; expiresAt != 0 {
+		d.expiring = append(d.expiring, expiringBytes{expiresAt, size})
 	}
 }
 

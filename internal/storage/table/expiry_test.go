@@ -37,7 +37,7 @@ func TestPageOmitsExpiredKeysAndNamesTheNextExpiry(t *testing.T) {
 	store, entries := openStore(t, vfs.NewMemory(), Options{}), generateExpiringEntries(8)
 	entries[0].ExpiresAt, entries[7].ExpiresAt = 100, 0
 	manifest := flushEntries(t, store, &model.Manifest{}, entries[:4], 1)
-	page, err := store.ListKeys(testPartition, manifest, entries[4:], nil, 10, 7)
+	page, err := store.ListKeys(testPartition, manifest, entries[4:], KeyQuery{Limit: 10, Time: 7})
 	require.NoError(t, err)
 	require.Equal(t, KeyPage{Keys: [][]byte{formatKey(0), formatKey(6), formatKey(7)}, FirstExpiry: 7}, page)
 }

@@ -1,8 +1,6 @@
 package table
 
 import (
-	"slices"
-
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
@@ -10,13 +8,11 @@ import (
 const maxExportedKeyCount = 4096
 
 // ExportKeys returns one page of the keys of manifest from start on, expired and deleted ones included, and the start of the next
-// page or nil. Each key is a set or a delete without a ballot, and has decree 0 unless its table stores one. It fails like Scan.
+// page or nil. Each table key is a result of model.NewOperationEntry, and has decree 0 unless its table stores one. It fails like Scan.
 func (s *Store) ExportKeys(partition model.PartitionID, manifest *model.Manifest, start []byte) (entries []model.Entry, next []byte, err error) {
 	err = s.visitRecords(partition, manifest, nil, interval{lower: string(start)}, func(newest *record, it *mergingIterator) bool {
-		entry := model.Entry{Kind: model.EntryDelete, Decree: newest.decree, Time: manifest.Time, Key: slices.Clone(newest.key)}
-		if !newest.deleted {
-			entry.Kind, entry.Value, entry.ExpiresAt = model.EntrySet, slices.Clone(newest.value), newest.expiresAt
-		}
+		entry := model.NewOperationEntry(newest.cloneOperation())
+		entry.Decree, entry.Time = newest.decree, manifest.Time
 		entries = append(entries, entry)
 		if len(entries) == maxExportedKeyCount || it.readSize >= maxPageReadSize {
 			next = []byte(getSuccessor(string(newest.key)))

@@ -2,7 +2,6 @@ package table
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"iter"
 	"math/bits"
@@ -92,50 +91,6 @@ func parseFilterTrailer(payloadEnd []byte) (sstableSize int64, ok bool) {
 	return int64(binary.LittleEndian.Uint64(payloadEnd[start:])), true
 }
 
-// mayContain reports whether file may have a record of the key with keyHash. For format 1, package sstable tells.
-func (s *Store) mayContain(partition model.PartitionID, file *model.TableFile, keyHash uint64) (bool, error) {
-	if file.Format < formatWithHeaders {
-		return true, nil
-	}
-	return s.testFilter(file, keyHash, s.newSegmentReader(partition, file))
-}
-
-// segmentReader reads one segment of a filter from the disk.
-type segmentReader func(index int64) ([]byte, error)
-
-func (s *Store) newSegmentReader(partition model.PartitionID, file *model.TableFile) segmentReader {
-	return func(index int64) (segment []byte, err error) {
-		err = s.useFile(partition, file, false, func(h *handle) (err error) {
-			segment, err = h.readFilterSegment(index)
-			return err
-		})
-		return segment, err
-	}
-}
-
-// testFilter is mayContain for a file of format 2.
-func (s *Store) testFilter(file *model.TableFile, keyHash uint64, readSegment segmentReader) (bool, error) {
-	_, segmentCount := getFilterExtent(file)
-	segment, err := s.getFilterSegment(file, getSegmentIndex(keyHash, segmentCount), readSegment)
-	return err == nil && testSegment(segment, keyHash), err
-}
-
-// getFilterSegment calls readSegment unless the segment is cached.
-func (s *Store) getFilterSegment(file *model.TableFile, index int64, readSegment segmentReader) ([]byte, error) {
-	key := pageKey{file.Digest, index}
-	if segment, isCached := s.filterSegments.Get(key); isCached {
-		return segment, nil
-	}
-	if segment, isReceived := s.receivedSegments.Get(key); isReceived {
-		return segment, nil
-	}
-	segment, err := readSegment(index)
-	if err == nil {
-		s.filterSegments.Add(key, segment)
-	}
-	return segment, err
-}
-
 func testSegment(segment []byte, keyHash uint64) bool {
 	for index, mask := range iterateProbes(keyHash) {
 		if segment[index]&mask == 0 {
@@ -143,17 +98,4 @@ func testSegment(segment []byte, keyHash uint64) bool {
 		}
 	}
 	return true
-}
-
-// readFilterSegment reads a segment that fails its checksum again through the digest tree, which uses the mirror or
-// names the bad block.
-func (h *handle) readFilterSegment(index int64) ([]byte, error) {
-	file, segment := &h.descriptor, make([]byte, filterSegmentSize)
-	offset, _ := getFilterExtent(file)
-	offset += index * filterSegmentSize
-	_, err := h.file.ReadAt(segment, offset)
-	if err == nil && isSegmentValid(file, index, segment) {
-		return segment, nil
-	}
-	return segment, payload{h}.ReadAt(context.Background(), segment, offset)
 }

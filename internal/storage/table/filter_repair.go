@@ -43,7 +43,7 @@ func HoldsFilterSegment(file *model.TableFile, block int64) bool {
 func (h *handle) extractSegments(block int64, data []byte) (hasSegment bool) {
 	clear(data)
 	for index, offset := range iterateSegments(&h.descriptor, block) {
-		if segment, err := h.store.getFilterSegment(&h.descriptor, index, h.readFilterSegment); err == nil {
+		if segment, err := h.getFilterSegment(index); err == nil {
 			copy(data[offset:], segment)
 			hasSegment = true
 		}

@@ -12,12 +12,13 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
-// sectorCountingFS counts the sectors that the reads of existing files touch.
+// sectorCountingFS counts the reads of existing files, and the sectors that they touch.
 type sectorCountingFS struct {
 	vfs.FS
-	sectorCount int64
+	readCount, sectorCount int64
 }
 
 type sectorCountedFile struct {
@@ -31,6 +32,7 @@ func (f *sectorCountingFS) Open(name string) (vfs.File, error) {
 }
 
 func (f sectorCountedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.fs.readCount++
 	f.fs.sectorCount += divideRoundingUp(offset+int64(len(buffer)), vfs.SectorSize) - offset/vfs.SectorSize
 	return f.File.ReadAt(buffer, offset)
 }
@@ -98,7 +100,7 @@ func TestManifestWithBothFormatsIsReadable(t *testing.T) {
 
 func TestMergePreservesRecordHeaders(t *testing.T) {
 	store := openStore(t, vfs.NewMemory(), Options{})
-	expiring := record{key: []byte("a"), value: []byte("v"), decree: 7, expiresAt: 1_800_000_000_000}
+	expiring := record{key: []byte("a"), value: []byte("v"), valueType: model.TypeString, decree: 7, expiresAt: 1_800_000_000_000}
 	writer, err := store.newWriter(testPartition, model.FileID{Sequence: 1}, formatWithHeaders, true, 0)
 	require.NoError(t, err)
 	require.NoError(t, writer.addRecord(&expiring))
@@ -107,7 +109,7 @@ func TestMergePreservesRecordHeaders(t *testing.T) {
 	entries := []model.Entry{{Kind: model.EntrySet, Decree: 9, Key: []byte("b"), Value: []byte("w")}}
 	manifest := flushEntries(t, store, &model.Manifest{Files: []model.TableFile{file}}, entries, 2)
 	manifest = runMerge(t, store.NewMerge(testPartition, manifest, manifest.Files, model.FileID{Sequence: 3}), manifest)
-	expected := []record{expiring, {key: []byte("b"), value: []byte("w"), decree: 9}}
+	expected := []record{expiring, {key: []byte("b"), value: []byte("w"), valueType: model.TypeString, decree: 9}}
 	require.NoError(t, store.visitRecords(testPartition, manifest, nil, interval{}, func(actual *record, _ *mergingIterator) bool {
 		require.Equal(t, expected[0], *actual)
 		expected = expected[1:]
@@ -129,7 +131,7 @@ func TestPageOfDeletedKeysReadsABoundedPartOfTheTables(t *testing.T) {
 	store := openStore(t, counting, Options{})
 	var keys [][]byte
 	for start := []byte{}; start != nil; counting.sectorCount = 0 {
-		page, err := store.ListKeys(testPartition, manifest, entries[keyCount/2:], start, 10, 0)
+		page, err := store.ListKeys(testPartition, manifest, entries[keyCount/2:], KeyQuery{Start: start, Limit: 10})
 		require.NoError(t, err)
 		require.Less(t, counting.sectorCount*vfs.SectorSize, int64(maxListReadSize))
 		keys, start = append(keys, page.Keys...), page.Next
@@ -138,7 +140,7 @@ func TestPageOfDeletedKeysReadsABoundedPartOfTheTables(t *testing.T) {
 }
 
 func TestPagesListEachLiveKeyOnce(t *testing.T) {
-	rapid.Check(t, func(r *rapid.T) {
+	propertytest.Check(t, func(r *rapid.T) {
 		store, err := Open(vfs.NewMemory(), Options{CacheSize: 1 << 20})
 		require.NoError(r, err)
 		defer store.Close()
@@ -162,7 +164,7 @@ func TestPagesListEachLiveKeyOnce(t *testing.T) {
 		var keys []string
 		for start := []byte{}; start != nil; {
 			limit := 1 + random.IntN(1000)
-			page, err := store.ListKeys(testPartition, manifest, entries, start, limit, 0)
+			page, err := store.ListKeys(testPartition, manifest, entries, KeyQuery{Start: start, Limit: limit})
 			require.NoError(r, err)
 			require.LessOrEqual(r, len(page.Keys), limit)
 			for _, key := range page.Keys {

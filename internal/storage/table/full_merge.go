@@ -117,13 +117,22 @@ func (s *Store) NewStep(partition model.PartitionID, manifest *model.Manifest, f
 	merge.keys.lower, merge.fileSize = full.lower, min(merge.fileSize, uint64(full.fileSize*3/2))
 	if count < len(full.remaining) {
 		merge.keys.upper = getSuccessor(full.remaining[count-1].LargestKey)
+	} else if last := full.files[len(full.files)-1]; last == full.remaining[count-1] && len(full.gaps) == 0 {
+		merge.tailStart = getSuccessor(last.LargestKey)
 	}
 	return merge
 }
 
+// endsTailStep reports whether the step ends with key, which it has just written. With ascending keys, one step would otherwise
+// rewrite all newer runs. key is alone in its file, which the next step replaces.
+func (m *Merge) endsTailStep(key []byte) bool {
+	return m.tailStart != "" && m.writer != nil && m.writer.keyCount == 1 && string(key) >= m.tailStart &&
+		sumSizes(m.result.Output) >= maxStepFactor*m.result.full.fileSize
+}
+
 // GetUnfinishedMerge returns the full merge that continues once the compaction is applied, or nil.
 func (c Compaction) GetUnfinishedMerge() *FullMerge {
-	if c.full == nil || c.full.countStepInputs() == len(c.full.remaining) {
+	if c.full == nil || c.full.countStepInputs() == len(c.full.remaining) && !c.hasTail {
 		return nil
 	}
 	next, count := *c.full, c.full.countStepInputs()
@@ -131,7 +140,24 @@ func (c Compaction) GetUnfinishedMerge() *FullMerge {
 	next.files = slices.Concat(next.files[:start], c.Output, next.files[start+count:])
 	next.merged, next.remaining = slices.Concat(next.merged, c.Output), next.remaining[count:]
 	next.lower = getSuccessor(c.full.remaining[count-1].LargestKey)
+	if last := len(next.merged) - 1; c.hasTail {
+		next.merged, next.remaining, next.lower = next.merged[:last], next.merged[last:], next.merged[last].SmallestKey
+	}
 	return &next
+}
+
+// IsUsualStep reports whether the compaction is a step before the last, with at most twice the estimated output. Another may hold
+// all keys of the newer runs.
+func (c Compaction) IsUsualStep() bool {
+	return c.GetUnfinishedMerge() != nil && sumSizes(c.Output) <= 2*c.full.EstimateStepSize()
+}
+
+// listReplacedFiles returns the inputs whose removal is certain before the merge has ended.
+func (c Compaction) listReplacedFiles() []model.TableFile {
+	if c.full != nil {
+		return c.full.remaining[:c.full.countStepInputs()]
+	}
+	return c.inputs
 }
 
 // listReplacement returns the inputs that the compaction removes, and the files that replace them.

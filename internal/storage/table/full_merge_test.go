@@ -51,6 +51,25 @@ func TestEveryStepOfAFullMergeLeavesAValidManifest(t *testing.T) {
 	require.Equal(t, 1, CountRuns(manifest))
 }
 
+func TestAscendingKeysAreMergedInBoundedSteps(t *testing.T) {
+	store := openStore(t, vfs.NewMemory(), Options{MinStepSize: 32 << 10})
+	store.targetFileSize = 32 << 10
+	live := generateEntries(0, 4000, 256, 1)
+	manifest := flushEntries(t, store, flushEntries(t, store, &model.Manifest{}, live[:500], 1), live[500:], 2)
+	var deletes []model.Entry
+	for index := 0; index < len(live); index += 3 {
+		live[index].Kind, deletes = model.EntryDelete, append(deletes, model.Entry{Kind: model.EntryDelete, Key: live[index].Key})
+	}
+	manifest, live = flushEntries(t, store, manifest, deletes, 3), slices.DeleteFunc(live, func(entry model.Entry) bool { return entry.Kind == model.EntryDelete })
+	for full, step := store.StartFullMerge(manifest), uint64(0); full != nil; step++ {
+		merge := store.NewStep(testPartition, manifest, full, model.FileID{Ballot: 1, Sequence: step})
+		manifest, full = runMerge(t, merge, manifest), merge.GetResult().GetUnfinishedMerge()
+		require.Less(t, sumSizes(merge.GetResult().Output), int64(192<<10))
+		requireEntries(t, store, manifest, live)
+	}
+	require.Equal(t, 1, CountRuns(manifest))
+}
+
 func TestStepDoesNotApplyAcrossAGap(t *testing.T) {
 	store := openStore(t, vfs.NewMemory(), Options{MinStepSize: 32 << 10})
 	store.targetFileSize = 32 << 10
@@ -117,10 +136,10 @@ func TestStepsOfAFullMergeWithGapsChangeNoAnswer(t *testing.T) {
 func TestGarbageEstimateIsCloseToWhatAFullMergeFrees(t *testing.T) {
 	store := openStore(t, vfs.NewMemory(), Options{})
 	manifest, _ := buildOverwrittenRuns(t, store, 100_000)
-	estimate := store.EstimateGarbageSize(testPartition, manifest)
+	estimate := store.EstimateGarbage(testPartition, manifest).ReplacedSize
 	merged := runMerge(t, store.NewMerge(testPartition, manifest, manifest.Files, model.FileID{Ballot: 1}), manifest)
 	require.InDelta(t, manifest.GetSize()-merged.GetSize(), estimate, float64(manifest.GetSize())/10)
-	require.Zero(t, store.EstimateGarbageSize(testPartition, merged))
+	require.Zero(t, store.EstimateGarbage(testPartition, merged).ReplacedSize)
 }
 
 // A salvage of the first block of the last table puts a small file below the rest of that table.

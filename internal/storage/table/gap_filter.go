@@ -1,10 +1,8 @@
 package table
 
 import (
-	"context"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/zeebo/xxh3"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -84,11 +82,7 @@ func (s *Store) hidesKey(partition model.PartitionID, gap *model.Gap, key []byte
 		return false, err
 	}
 	defer h.release()
-	if file.Format >= formatWithHeaders {
-		return s.testFilter(file, keyHash, h.readFilterSegment)
-	}
-	filter, err := h.getSSTableFilter()
-	return len(filter) == 0 || filterPolicy.MayContain(sstable.TableFilter, filter, encodeKey(nil, key)), err
+	return h.testFilter(new(newLookupKey(key, nil)))
 }
 
 // ReadSegmentsInBlocks returns up to maxCount segments of file's filter that lie in blocks, and that a lookup can still use.
@@ -107,7 +101,7 @@ func (s *Store) ReadSegmentsInBlocks(
 		if !isSegmentLost(filters[file.ID], index) {
 			continue
 		}
-		data, err := s.getFilterSegment(file, index, s.newSegmentReader(partition, file))
+		data, err := s.getFilterSegment(partition, file, index)
 		if err == nil {
 			segments = append(segments, model.FilterSegment{File: file.ID, Index: index, Data: data})
 		} else if AsCorruption(err) == nil {
@@ -127,28 +121,4 @@ func isSegmentLost(filter *model.GapFilter, index int64) bool {
 		}
 	}
 	return false
-}
-
-// getSSTableFilter returns the filter of a file of format 1. It is empty if the file has none.
-func (h *handle) getSSTableFilter() ([]byte, error) {
-	if filter := h.sstableFilter.Load(); filter != nil {
-		return *filter, nil
-	}
-	reader, err := h.getReader()
-	if err != nil {
-		return nil, err
-	}
-	layout, err := reader.Layout()
-	if err != nil {
-		return nil, err
-	}
-	var filter []byte
-	if len(layout.Filter) > 0 { // Package sstable never compresses it.
-		filter = make([]byte, layout.Filter[0].Length)
-		if err := (payload{h}).ReadAt(context.Background(), filter, int64(layout.Filter[0].Offset)); err != nil {
-			return nil, err
-		}
-	}
-	h.sstableFilter.Store(&filter)
-	return filter, nil
 }

@@ -1,12 +1,8 @@
 package table
 
 import (
-	"context"
 	"errors"
 	"sort"
-
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
@@ -15,42 +11,68 @@ const (
 	// An estimate takes one sample for each bytesPerSample. The standard error is at most 3% at maxSampleCount.
 	bytesPerSample                 = 128 << 10
 	minSampleCount, maxSampleCount = 16, 256
-	// footerSize is that of a Pebblev2 sstable: a checksum type, the handles of the metaindex and the index, and more.
-	footerSize = 53
 )
 
-// EstimateGarbageSize returns the bytes that a merge of all of manifest's files would free. It looks up the keys that
+// GarbageEstimate describes what a merge of all files of a manifest would free.
+type GarbageEstimate struct {
+	// ReplacedSize is the size of the deletes, the replaced records and the elements of replaced collections.
+	ReplacedSize int64
+	// expiringElements holds the other samples that are elements with an expiry. A file's quantiles lack an expiry that a newer file gives them.
+	expiringElements []expiringBytes
+}
+
+// GetExpiredSize returns the size of the elements whose collections have expired at now.
+func (e *GarbageEstimate) GetExpiredSize(now model.ClusterTime) (size int64) {
+	for _, sample := range e.expiringElements {
+		if now.HasPassed(sample.expiresAt) {
+			size += sample.size
+		}
+	}
+	return size
+}
+
+// EstimateGarbage looks up the keys that
 // are stored at evenly spaced offsets, and counts one that it cannot read as live.
-func (s *Store) EstimateGarbageSize(partition model.PartitionID, manifest *model.Manifest) (size int64) {
+func (s *Store) EstimateGarbage(partition model.PartitionID, manifest *model.Manifest) (estimate GarbageEstimate) {
 	sampleCount := min(max(manifest.GetSize()/bytesPerSample, minSampleCount), maxSampleCount)
 	interval := max(manifest.GetSize()/sampleCount, 1)
 	offset := interval / 2
 	for index := range manifest.Files {
 		file := &manifest.Files[index]
 		for ; offset < file.Size; offset += interval {
-			if s.isGarbage(partition, manifest, file, offset*file.DataSize/file.Size) {
-				size += interval
+			if isGarbage, ownerExpiry := s.inspectRecord(partition, manifest, file, offset*file.DataSize/file.Size); isGarbage {
+				estimate.ReplacedSize += interval
+			} else if ownerExpiry != 0 {
+				estimate.expiringElements = append(estimate.expiringElements, expiringBytes{ownerExpiry, interval})
 			}
 		}
 		offset -= file.Size
 	}
-	return size
+	return estimate
 }
 
-// isGarbage reports whether the record at offset of file is a delete, or has been replaced.
-func (s *Store) isGarbage(partition model.PartitionID, manifest *model.Manifest, file *model.TableFile, offset int64) bool {
+// inspectRecord reports whether the record at offset of file is a delete, has been replaced, or is an element of a collection that has.
+// For an element, it also returns the collection's expiry.
+func (s *Store) inspectRecord(partition model.PartitionID, manifest *model.Manifest, file *model.TableFile, offset int64) (isGarbage bool, ownerExpiry model.ClusterTime) {
 	var key []byte
 	err := s.useFile(partition, file, false, func(h *handle) (err error) {
 		key, err = h.findKey(offset)
 		return err
 	})
-	isLive := false
+	isLive, isElement := false, false
 	if err == nil {
-		err = s.findRecord(partition, manifest, key, func(holder *model.TableFile, newest record) {
-			isLive = holder == file && !newest.deleted
+		err = s.findRecord(partition, manifest, newLookupKey(key, nil), readRandom, func(holder *model.TableFile, newest record) {
+			isLive, isElement = holder == file && !newest.deleted, newest.valueType == model.TypeElement
 		})
 	}
-	return err == nil && !isLive
+	var owner Version
+	if err == nil && isLive && isElement {
+		name, incarnation, _, _ := model.ParseElementKey(key)
+		owner, err = s.Lookup(partition, manifest, name)
+		isLive = model.GetIncarnation(owner.Type, owner.Value) == incarnation
+	}
+	// The merge that made a single run has kept its deletes, and another would too.
+	return err == nil && !isLive && (isElement || CountRuns(manifest) > 1), owner.ExpiresAt
 }
 
 // findKey returns the key that is stored at offset, or after it in a block that is compressed.
@@ -59,41 +81,33 @@ func (h *handle) findKey(offset int64) (key []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	cursor, err := h.newCursor(nil)
-	if err != nil {
+	cursor := h.store.newCursor(h.partition, &h.descriptor, readRandom)
+	defer cursor.close()
+	if _, err := cursor.seekRecord(encodeKey(nil, []byte(entry.lastKey)), &record{}); err != nil {
 		return nil, err
 	}
 	distance := entry.getEndOffset() - offset
-	for stored := cursor.SeekGE(encodeKey(nil, []byte(entry.lastKey)), 0); stored != nil; stored = cursor.Prev() {
+	for stored := cursor.data.Last(); stored != nil; stored = cursor.data.Prev() {
 		key = append(key[:0], decodeKey(stored.K.UserKey)...)
 		if distance -= int64(stored.K.Size() + len(stored.InPlaceValue())); distance <= 0 {
 			break
 		}
 	}
-	return key, cursor.Close()
+	return key, nil
 }
 
 // findDataBlock reads a logarithmic part of the index.
 func (h *handle) findDataBlock(offset int64) (indexEntry, error) {
-	reader, err := h.getReader()
-	footer := make([]byte, footerSize)
-	if err == nil {
-		err = payload{h}.ReadAt(context.Background(), footer, payload{h}.Size()-footerSize)
-	}
-	if err != nil {
-		return indexEntry{}, err
-	}
-	_, metaindexLength := block.DecodeHandle(footer[1:])
-	location, _ := block.DecodeHandle(footer[1+metaindexLength:])
-	entries, err := readIndexBlock(reader, location)
-	if err == nil && reader.Attributes.Has(sstable.AttributeTwoLevelIndex) {
+	entries, err := h.readTopLevel()
+	if err == nil && isIndexBlock(entries[0].location) {
+		reader := h.newPayloadReader()
 		index := sort.Search(len(entries)-1, func(index int) bool {
-			lower, lowerErr := readIndexBlock(reader, entries[index].location)
+			lower, lowerErr := reader.readIndexBlock(entries[index].location)
 			err = errors.Join(err, lowerErr)
 			return err != nil || lower[len(lower)-1].getEndOffset() > offset
 		})
 		if err == nil {
-			entries, err = readIndexBlock(reader, entries[index].location)
+			entries, err = reader.readIndexBlock(entries[index].location)
 		}
 	}
 	if err != nil {

@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 )
@@ -21,10 +19,7 @@ type handle struct {
 	layout         Layout
 	entry          *catalogEntry
 	referenceCount atomic.Int32
-	// dirtyBytes is the part of unsyncedBytes that only the page cache has.
-	unsyncedBytes, dirtyBytes atomic.Int64
-	reader                    atomic.Pointer[sstable.Reader]
-	sstableFilter             atomic.Pointer[[]byte]
+	unsyncedBytes  atomic.Int64
 }
 
 func (h *handle) release() {
@@ -37,6 +32,10 @@ func (h *handle) release() {
 }
 
 func (h *handle) newCorruption(block int64) error {
+	if h.entry != nil {
+		h.entry.hasHadDamage.Store(true)
+	}
+	h.store.cache.invalidateDataBlocks(h.descriptor.Digest)
 	return &CorruptionError{Partition: h.partition, File: h.descriptor, Block: block}
 }
 
@@ -81,6 +80,7 @@ func (s *Store) acquireHandle(partition model.PartitionID, file *model.TableFile
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	h.entry = s.catalog[partition][key]
+	h.entry.digest = file.Digest
 	s.handles.Remove(key)
 	s.handles.Add(key, h)
 	return h, nil

@@ -28,10 +28,9 @@ func TestLongKeysKeepTheTopLevelIndexSmall(t *testing.T) {
 				require.LessOrEqual(t, len(manifest.Files), 2)
 				for index := range manifest.Files {
 					require.NoError(t, store.useFile(testPartition, &manifest.Files[index], false, func(h *handle) error {
-						reader, err := h.getReader()
+						summary, err := h.getSummary()
 						require.NoError(t, err)
-						properties, err := reader.ReadPropertiesBlock(t.Context(), nil)
-						require.Less(t, properties.TopLevelIndexSize, uint64(1<<20))
+						require.Less(t, len(summary.getTopLevel()), 1<<20)
 						return err
 					}))
 				}

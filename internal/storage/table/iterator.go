@@ -5,9 +5,7 @@ import (
 	"cmp"
 	"container/heap"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"strings"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
@@ -15,19 +13,21 @@ import (
 // source yields the records of one interval of one layer, or of sorted log entries.
 type source struct {
 	layer   layer
-	entries []*model.Entry
-	upper   string
+	entries []*record
+	// keys bounds the records of a layer.
+	keys interval
+	// isReversed selects descending order.
+	isReversed bool
 	// rank is lower for a newer source.
 	rank int
 	// filtered holds the newer gaps that hide only some keys of their range.
 	filtered []*model.Gap
 
-	// key is the lower bound until the source is positioned.
+	// key is the bound at which the source starts until the source is positioned.
 	positioned bool
 	record
 
-	handle *handle
-	cursor sstable.Iterator
+	cursor *cursor
 }
 
 // mergingIterator yields the newest record of each key in ascending order, tombstones included. It opens
@@ -35,8 +35,9 @@ type source struct {
 type mergingIterator struct {
 	store     *Store
 	partition model.PartitionID
-	// bufferPool, if set, selects read-ahead and keeps the blocks out of the cache.
-	bufferPool *block.BufferPool
+	mode      readMode
+	// isReversed selects descending order. It permits no addEntries.
+	isReversed bool
 	sources    sourceHeap
 	hasLastKey bool
 	lastKey    []byte
@@ -49,6 +50,9 @@ type mergingIterator struct {
 func (it *mergingIterator) addLayers(layers []layer, keys interval, failAtGaps bool) {
 	var gaps []iteratedGap
 	for rank, layer := range layers {
+		if layer.file != nil && layer.file.LargestKey < keys.lower {
+			continue
+		}
 		whole := layer.getInterval()
 		if layer.file != nil || failAtGaps && !layer.gap.Accepted {
 			bounded := interval{whole.lower, min(whole.upper, cmp.Or(keys.upper, whole.upper))}
@@ -64,7 +68,13 @@ func (it *mergingIterator) addLayers(layers []layer, keys interval, failAtGaps b
 				}
 			}
 			for _, part := range parts {
-				heap.Push(&it.sources, &source{layer: layer, record: record{key: []byte(part.lower)}, upper: part.upper, rank: rank, filtered: filtered})
+				start := part.lower
+				if it.isReversed {
+					start = strings.TrimSuffix(part.upper, "\x00")
+				}
+				heap.Push(&it.sources, &source{
+					layer: layer, record: record{key: []byte(start)}, keys: part, isReversed: it.isReversed, rank: rank, filtered: filtered,
+				})
 			}
 		}
 		if layer.gap != nil {
@@ -90,9 +100,9 @@ func (it *mergingIterator) isHidden(s *source) (bool, error) {
 }
 
 // addEntries adds the entries from start on, as newer than every layer. Their keys are sorted and unique.
-func (it *mergingIterator) addEntries(entries []*model.Entry, start string) {
-	first, _ := slices.BinarySearchFunc(entries, []byte(start), func(entry *model.Entry, key []byte) int {
-		return bytes.Compare(entry.Key, key)
+func (it *mergingIterator) addEntries(entries []*record, start string) {
+	first, _ := slices.BinarySearchFunc(entries, []byte(start), func(entry *record, key []byte) int {
+		return bytes.Compare(entry.key, key)
 	})
 	heap.Push(&it.sources, &source{entries: entries[first:], record: record{key: []byte(start)}, rank: -1})
 }
@@ -134,59 +144,27 @@ func (it *mergingIterator) advanceSource(s *source) (valid bool, err error) {
 		if len(s.entries) == 0 {
 			return false, nil
 		}
-		s.entries, s.record = s.entries[1:], convertEntry(s.entries[0])
+		s.entries, s.record = s.entries[1:], *s.entries[0]
 		return true, nil
+	case s.isReversed:
+		valid, err = it.retreatSource(s)
 	case !s.positioned:
-		if err := it.openSource(s); err != nil {
-			return false, err
-		}
-		if record := s.cursor.SeekGE(encodeKey(nil, s.key), 0); record != nil {
-			return s.setRecord(&record.K, record.InPlaceValue())
-		}
-	case len(s.upper) == len(s.key)+1 && s.upper[len(s.key)] == 0 && s.upper[:len(s.key)] == string(s.key):
+		s.cursor = it.store.newCursor(it.partition, s.layer.file, it.mode)
+		valid, err = s.cursor.seekRecord(encodeKey(nil, s.key), &s.record)
+	case len(s.keys.upper) == len(s.key)+1 && s.keys.upper[len(s.key)] == 0 && s.keys.upper[:len(s.key)] == string(s.key):
 		// No other key is below upper, and the next block may be the lost one.
 		return false, nil
 	default:
-		if record := s.cursor.Next(); record != nil {
-			return s.setRecord(&record.K, record.InPlaceValue())
-		}
+		valid, err = s.cursor.readNextRecord(&s.record)
 	}
-	return false, s.cursor.Error()
-}
-
-func (it *mergingIterator) openSource(s *source) (err error) {
-	if s.handle, err = it.store.acquireHandle(it.partition, s.layer.file, false); err != nil {
-		return err
-	}
-	s.cursor, err = s.handle.newCursor(it.bufferPool)
-	return err
-}
-
-func (h *handle) newCursor(bufferPool *block.BufferPool) (sstable.Iterator, error) {
-	reader, err := h.getReader()
-	if err != nil {
-		return nil, err
-	}
-	if bufferPool == nil {
-		return reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-	}
-	environment := sstable.ReadEnv{Block: block.ReadEnv{BufferPool: bufferPool}}
-	return reader.NewCompactionIter(sstable.NoTransforms, environment,
-		sstable.MakeTrivialReaderProvider(reader), sstable.AssertNoBlobHandles)
-}
-
-func (s *source) setRecord(key *sstable.InternalKey, value []byte) (valid bool, err error) {
-	err = s.decode(key, value)
 	s.boundDecree(s.layer.file)
-	return string(s.key) < s.upper, err
+	return valid && string(s.key) < s.keys.upper, err
 }
 
 func (s *source) close() {
 	if s.cursor != nil {
-		_ = s.cursor.Close() // Close repeats the error of the last read.
-	}
-	if s.handle != nil {
-		s.handle.release()
+		s.cursor.close()
+		s.cursor = nil
 	}
 }
 
@@ -204,6 +182,9 @@ func (h *sourceHeap) Push(s any)   { *h = append(*h, s.(*source)) }
 
 func (h sourceHeap) Less(i, j int) bool {
 	order := bytes.Compare(h[i].key, h[j].key)
+	if h[i].isReversed {
+		order = -order
+	}
 	return order < 0 || order == 0 && h[i].rank < h[j].rank
 }
 

@@ -1,12 +1,10 @@
 package table
 
 import (
-	"context"
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -55,18 +53,15 @@ func (s *Store) FindKeyRanges(partition model.PartitionID, file *model.TableFile
 	return ranges, err
 }
 
-func (h *handle) readIndex() ([]indexEntry, error) {
-	reader, err := h.getReader()
-	if err != nil {
-		return nil, err
+// readIndex returns the entries of all data blocks.
+func (h *handle) readIndex() (entries []indexEntry, err error) {
+	topLevel, err := h.readTopLevel()
+	if err != nil || !isIndexBlock(topLevel[0].location) {
+		return topLevel, err
 	}
-	layout, err := reader.Layout()
-	if err != nil {
-		return nil, err
-	}
-	var entries []indexEntry
-	for _, location := range layout.Index {
-		part, err := readIndexBlock(reader, location)
+	reader := h.newPayloadReader()
+	for _, entry := range topLevel {
+		part, err := reader.readIndexBlock(entry.location)
 		if err != nil {
 			return nil, err
 		}
@@ -75,15 +70,25 @@ func (h *handle) readIndex() ([]indexEntry, error) {
 	return entries, nil
 }
 
-func readIndexBlock(reader *sstable.Reader, location block.Handle) (entries []indexEntry, err error) {
-	buffer, err := reader.BlockReader().Read(context.Background(), block.NoReadEnv, nil, location, blockkind.SSTableIndex,
-		func(*block.Metadata, []byte) error { return nil })
+func (h *handle) readTopLevel() ([]indexEntry, error) {
+	summary, err := h.getSummary()
 	if err != nil {
 		return nil, err
 	}
-	defer buffer.Release()
+	return parseIndexBlock(summary.getTopLevel())
+}
+
+func (r *payloadReader) readIndexBlock(location block.Handle) ([]indexEntry, error) {
+	content, err := r.readSSTableBlock(location)
+	if err != nil {
+		return nil, err
+	}
+	return parseIndexBlock(content)
+}
+
+func parseIndexBlock(content []byte) (entries []indexEntry, err error) {
 	var cursor rowblk.IndexIter
-	err = cursor.Init(comparer, buffer.BlockData(), sstable.NoTransforms)
+	err = cursor.Init(comparer, content, sstable.NoTransforms)
 	for valid := err == nil && cursor.First(); valid; valid = err == nil && cursor.Next() {
 		var target block.HandleWithProperties
 		target, err = cursor.BlockHandleWithProperties()

@@ -177,8 +177,12 @@ type Compaction struct {
 	isFlush bool
 	// full is the full merge of which this is a step, or nil.
 	full *FullMerge
+	// hasTail is set if that step has ended beyond the oldest run, before the last keys of the newer ones.
+	hasTail bool
 	// erasedThrough is the highest decree of a delete that Output omits.
 	erasedThrough model.Decree
+	// hasElements is set if Output has an element of a collection.
+	hasElements bool
 }
 
 // findInputs returns the range of layers that the compaction replaces.
@@ -225,6 +229,7 @@ func (c Compaction) Apply(manifest *model.Manifest) (*model.Manifest, bool) {
 		}
 	}
 	result := replaceLayers(manifest, slices.Replace(layers, start, end, replacement...))
+	result.HasElements = result.HasElements || c.hasElements
 	if len(c.gaps) > 0 {
 		result.ErasedBelow = 0
 	} else if result.ErasedBelow != 0 {

@@ -1,16 +1,15 @@
 package table
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/sstable/block"
-
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
-// mergeStepSize is the number of bytes of keys and values after which Advance returns.
+// mergeStepSize is the default of Merge.StepSize.
 const mergeStepSize = 32 << 20
 
 // Merge writes the newest record of each key in log entries and consecutive files to new files. It runs in
@@ -18,6 +17,8 @@ const mergeStepSize = 32 << 20
 type Merge struct {
 	// Time is a committed cluster time, or 0. A record that has expired by then counts as a delete.
 	Time model.ClusterTime
+	// StepSize, unless it is 0, is the number of bytes of keys and values after which Advance returns.
+	StepSize int
 	// GapID is the File of the gaps that are no block of an input. No file may have it.
 	GapID model.FileID
 	// JoinsGaps makes one gap of all that are not accepted. The merge then copies the older records of its input's whole range.
@@ -32,8 +33,12 @@ type Merge struct {
 	fileSize uint64
 	// unsorted holds the log entries until the first step moves them to entries.
 	unsorted []model.Entry
-	entries  []*model.Entry
-	layers   []layer
+	entries  []*record
+	// selectsKey, unless it is nil, selects the operations of unsorted.
+	selectsKey func([]byte) bool
+	// orphans is nil unless DropOrphans has been called.
+	orphans *orphanFilter
+	layers  []layer
 	// olderLayers lies below layers, and olderGaps holds its lost blocks. The merge reads it only within the ranges of its own gaps.
 	olderLayers []layer
 	olderGaps   []model.Gap
@@ -51,12 +56,19 @@ type Merge struct {
 	failsAtGaps bool
 	// through becomes the Through of the output.
 	through model.Position
+	// selectAction is that of NewDeletion, or nil.
+	selectAction func([]byte, model.Decree) RecordAction
 
-	// keys holds the keys that are not yet merged.
+	// iterator stays open between steps that succeed, and gaps holds the gaps among its inputs.
+	iterator *mergingIterator
+	gaps     []layer
+	// keys holds the keys that were not yet merged when the last iterator was closed.
 	keys   interval
 	nextID model.FileID
 	writer *writer
 	result Compaction
+	// tailStart, unless it is empty, is the first key at which a step of a full merge may end early.
+	tailStart string
 	// longKeySize is the size of the longest key that has filled the index of a file.
 	longKeySize int
 	// mergedBytes counts the keys and values written since the last TakeByteCounts.
@@ -79,7 +91,7 @@ func (s *Store) NewFlush(
 	merge := s.newMerge(partition, manifest, Compaction{inputs: inputs, isFlush: true}, id)
 	merge.unsorted, merge.through = entries, manifest.Position
 	// A copy that has the last write can salvage the output, although it lacks a later install entry.
-	for index := len(entries) - 1; index > 0 && !isWrite(&entries[index]); index-- {
+	for index := len(entries) - 1; index > 0 && !entries[index].IsWrite(); index-- {
 		merge.through = entries[index-1].Position()
 	}
 	return merge
@@ -97,16 +109,11 @@ func (s *Store) NewExtraction(
 		layers = append(layers, layer{gap: &model.Gap{Accepted: true}, bounds: &between})
 	}
 	bounds := interval{string(keys[0].Start), getSuccessor(string(keys[len(keys)-1].End))}
-	merge := &Merge{
+	return &Merge{
 		store: s, partition: partition, layers: slices.AppendSeq(layers, iterateLayers(manifest)), isOldest: true, failsAtGaps: true,
 		format: s.getFormat(), fileSize: s.targetFileSize, through: through, keys: bounds, nextID: id,
+		unsorted: entries, selectsKey: keys.Contains,
 	}
-	for _, entry := range entries {
-		if keys.Contains(entry.Key) {
-			merge.unsorted = append(merge.unsorted, entry)
-		}
-	}
-	return merge
 }
 
 func (s *Store) newMerge(partition model.PartitionID, manifest *model.Manifest, result Compaction, id model.FileID) *Merge {
@@ -152,7 +159,7 @@ func (m *Merge) Advance() (finished bool, err error) {
 	err = m.store.runOpen(func() error {
 		m.insertDamagedGaps()
 		if !m.hasStarted {
-			m.entries, m.unsorted, m.hasStarted = sortWrites(listWrites(m.unsorted)), nil, true
+			m.entries, m.unsorted, m.hasStarted = sortWrites(listWrites(m.unsorted, m.selectsKey)), nil, true
 			m.keepOlderGapsDamaged()
 		}
 		if finished, err = m.copyRecords(); err != nil || !finished {
@@ -164,35 +171,60 @@ func (m *Merge) Advance() (finished bool, err error) {
 	return finished && err == nil, err
 }
 
+// openIterator positions the merge at m.keys.
+func (m *Merge) openIterator() {
+	m.iterator = &mergingIterator{store: m.store, partition: m.partition, mode: readSequential}
+	layers := m.result.insertGaps(m.layers)
+	m.iterator.addLayers(slices.Concat(layers, m.listLayersBelowGaps()), m.keys, m.failsAtGaps)
+	m.iterator.addEntries(m.entries, m.keys.lower)
+	m.gaps = slices.DeleteFunc(layers, func(l layer) bool { return l.gap == nil })
+	m.store.openMerges.Store(m, nil)
+}
+
+// closeIterator releases the input files, and removes the merged keys from m.keys. It is idempotent.
+func (m *Merge) closeIterator() {
+	if m.iterator == nil {
+		return
+	}
+	if m.iterator.close(); m.iterator.hasLastKey {
+		m.keys.lower = getSuccessor(string(m.iterator.lastKey))
+	}
+	m.iterator = nil
+	m.store.openMerges.Delete(m)
+}
+
 func (m *Merge) copyRecords() (finished bool, err error) {
-	var bufferPool block.BufferPool
-	bufferPool.Init(len(m.layers))
-	defer bufferPool.Release()
-	iterator := mergingIterator{store: m.store, partition: m.partition, bufferPool: &bufferPool}
+	if m.iterator == nil {
+		m.openIterator()
+	}
 	defer func() {
-		iterator.close()
-		if iterator.hasLastKey {
-			m.keys.lower = getSuccessor(string(iterator.lastKey))
+		if finished || err != nil {
+			m.closeIterator()
 		}
 	}()
-	layers := m.result.insertGaps(m.layers)
-	iterator.addLayers(slices.Concat(layers, m.listLayersBelowGaps()), m.keys, m.failsAtGaps)
-	iterator.addEntries(m.entries, m.keys.lower)
-	gaps := slices.DeleteFunc(layers, func(l layer) bool { return l.gap == nil })
-	for size := 0; size < mergeStepSize; {
-		record, err := iterator.findNext()
+	for size := 0; size < cmp.Or(m.StepSize, mergeStepSize); {
+		record, err := m.iterator.findNext()
 		if record == nil {
 			return err == nil, err
 		}
 		size += len(record.key) + len(record.value) + 1
+		if m.selectAction != nil && !m.applyAction(&record.record) {
+			continue
+		}
 		record.applyTime(m.Time)
+		if record.valueType > model.TypeString && m.isOrphan(&record.record) {
+			continue
+		}
 		// A tombstone above a gap stays: it makes the key absent instead of damaged.
-		if record.deleted && m.mayErase(record.decree) && !slices.ContainsFunc(gaps, func(l layer) bool { return l.covers(record.key) }) {
+		if record.deleted && m.mayErase(record.decree) && !slices.ContainsFunc(m.gaps, func(l layer) bool { return l.covers(record.key) }) {
 			m.result.erasedThrough = max(m.result.erasedThrough, record.decree)
 			continue
 		}
 		if err := m.writeRecord(record); err != nil {
 			return false, err
+		}
+		if m.result.hasTail = m.endsTailStep(record.key); m.result.hasTail {
+			return true, nil
 		}
 	}
 	return false, nil
@@ -210,6 +242,7 @@ func (m *Merge) writeRecord(record *source) (err error) {
 		}
 		m.nextID.Part++
 	}
+	m.result.hasElements = m.result.hasElements || record.valueType.IsOwned()
 	m.mergedBytes += int64(len(record.key) + len(record.value))
 	if err := m.writer.addRecord(&record.record); err != nil || !m.writer.isFull(m.fileSize) {
 		return err
@@ -240,10 +273,10 @@ func (m *Merge) Abort() error {
 		m.store.Detach(key)
 		err = errors.Join(err, m.store.Purge(key))
 	}
-	if m.writer == nil {
-		return err
-	}
 	return errors.Join(err, m.store.runOpen(func() error {
+		if m.closeIterator(); m.writer == nil {
+			return nil
+		}
 		m.writer.close()
 		if err := m.store.disk.fs.Remove(m.writer.path); !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -29,6 +29,7 @@ func (m *Merge) AddGap(lost model.LostBlock, kind GapKind) bool {
 	if isSkipped {
 		return false
 	}
+	m.closeIterator()
 	m.skipped = slices.Insert(m.skipped, index, lost)
 	file := findFile(m.layers, lost.File)
 	isInput := file != nil

@@ -2,13 +2,15 @@ package table
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
 const (
-	// tierWidth is the number of runs of similar size that are merged.
-	tierWidth = 5
+	// The width of consecutive runs is their size over that of the largest, so a merge moves each byte to a run that is at least
+	// that many times as large. The widest are merged at tierWidth, or at minTierWidth above MaxRunCount.
+	tierWidth, minTierWidth = 8, 1.5
 	// MaxRunCount is the number of runs above which narrower tiers are merged too. A lookup reads a sector of each run.
 	MaxRunCount = 13
 	// A full merge is due once the newer runs have fullMergePercent of the size of the oldest, or garbagePercent of all
@@ -55,26 +57,47 @@ func joinRuns(runs []sortedRun) (joined sortedRun) {
 // CountRuns returns the number of files that a lookup may have to read.
 func CountRuns(manifest *model.Manifest) int { return len(groupRuns(manifest.Files, nil)) }
 
+// ListOldestRuns returns the files of at most runCount runs.
+func ListOldestRuns(manifest *model.Manifest, runCount int) []model.TableFile {
+	runs := groupRuns(manifest.Files, nil)
+	return manifest.Files[joinRuns(runs[:max(len(runs)-runCount, 0)]).end:]
+}
+
 // GetNewerSize returns the size of all runs but the oldest. A full merge may store that much twice until its last step.
 func GetNewerSize(manifest *model.Manifest) int64 {
 	runs := groupRuns(manifest.Files, nil)
 	return joinRuns(runs[:max(len(runs)-1, 0)]).size
 }
 
-// findTier returns the runs from the index first on that form a tier of at least width runs, if any. A tier whose merge
-// would take too much space is left to the next full merge.
-func findTier(runs []sortedRun, first, width int) []sortedRun {
-	end, largest := first, runs[first].size
-	for end < len(runs) && !runs[end].excluded && runs[end].size <= 2*largest {
-		largest = max(largest, runs[end].size)
-		end++
+// countSettledRuns counts consecutive excluded runs as one. Most are being merged, and narrow merges above them would be wasted.
+func countSettledRuns(runs []sortedRun) (count int) {
+	for index, run := range runs {
+		if index == 0 || !run.excluded || !runs[index-1].excluded {
+			count++
+		}
 	}
-	size, total, oldestSize := joinRuns(runs[first:end]).size, joinRuns(runs), runs[len(runs)-1].size
-	isTooLarge := oldestSize > minStepSize && size > oldestSize/stepCount && total.size+size-oldestSize > oldestSize*maxNewerPercent/100
-	if end-first < width || isTooLarge && !total.excluded {
-		return nil
+	return count
+}
+
+// findTier returns the bounds of the runs that are due for a merge, or an empty range. Runs whose merge would take too much
+// space are left to the next full merge.
+func findTier(runs []sortedRun) (start, end int) {
+	total, bestWidth := joinRuns(runs), float64(tierWidth)
+	if countSettledRuns(runs) > MaxRunCount {
+		bestWidth = minTierWidth
 	}
-	return runs[first:end]
+	for first := range slices.Backward(runs) {
+		var size, largest int64
+		oldestSize := runs[len(runs)-1].size
+		for last := first; last < len(runs) && !runs[last].excluded; last++ {
+			size, largest = size+runs[last].size, max(largest, runs[last].size)
+			isTooLarge := oldestSize > minStepSize && size > oldestSize/stepCount && total.size+size-oldestSize > oldestSize*maxNewerPercent/100
+			if width := float64(size) / float64(largest); width >= bestWidth && (!isTooLarge || total.excluded) {
+				start, end, bestWidth = first, last+1, width
+			}
+		}
+	}
+	return start, end
 }
 
 // NeedsFullMerge reports whether all files of manifest are due for a merge. garbageSize estimates what that would free.
@@ -98,14 +121,8 @@ func PickCompaction(manifest *model.Manifest, garbageSize int64, isExcluded func
 	if needsFullMerge(runs, garbageSize) {
 		return manifest.Files
 	}
-	for width := tierWidth; width == tierWidth || width > 1 && len(runs) > MaxRunCount; width-- {
-		start := 0
-		for index, run := range runs {
-			if tier := findTier(runs, index, width); tier != nil {
-				return manifest.Files[start:joinRuns(tier).end]
-			}
-			start = run.end
-		}
+	if start, end := findTier(runs); start < end {
+		return manifest.Files[joinRuns(runs[:start]).end:runs[end-1].end]
 	}
 	return nil
 }
@@ -117,7 +134,7 @@ func (s *Store) PickFlushInputs(
 ) []model.TableFile {
 	var entryBytes int64
 	for index := range entries {
-		if isWrite(&entries[index]) {
+		if entries[index].IsWrite() {
 			entryBytes += int64(len(entries[index].Key)+len(entries[index].Value)) + 1
 		}
 	}
@@ -132,12 +149,12 @@ func (s *Store) PickFlushInputs(
 	runs = append([]sortedRun{{size: flushSize}}, runs...)
 	// runs[0] is the flush with the files that it has absorbed.
 	for {
-		count := len(findTier(runs, 0, tierWidth))
-		if needsFullMerge(runs, 0) {
-			count = len(runs)
+		start, count := findTier(runs)
+		if needsFullMerge(runs, 0) && joinRuns(runs).size-flushSize <= s.minStepSize {
+			start, count = 0, len(runs)
 		}
 		merged := joinRuns(runs[:count])
-		if count == 0 || merged.size-flushSize > s.minStepSize {
+		if start > 0 || count == 0 || merged.size-flushSize > s.minStepSize {
 			return manifest.Files[:runs[0].end]
 		}
 		runs = runs[count-1:]

@@ -3,6 +3,7 @@ package table
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -16,6 +17,9 @@ const (
 	expirySize      = 8
 )
 
+// kindTypedSet is the sstable kind of a record whose stored value starts with its type. It needs model.TransactionVersion.
+const kindTypedSet = sstable.InternalKeyKindMerge
+
 // decreeBoundFlag marks an sstable sequence number that holds record.decreeBound. It is the highest of the 56 bits.
 const decreeBoundFlag = 1 << 55
 
@@ -23,6 +27,8 @@ const decreeBoundFlag = 1 << 55
 type record struct {
 	key, value []byte
 	deleted    bool
+	// valueType has no meaning in a delete.
+	valueType model.ValueType
 	// decree is that of the write, or 0 if the record has passed through a file of format 1.
 	decree model.Decree
 	// decreeBound is at or above the decree of such a record, or 0 if that is unknown. Merges keep it unchanged.
@@ -31,8 +37,20 @@ type record struct {
 	expiresAt model.ClusterTime
 }
 
-func convertEntry(entry *model.Entry) record {
-	return record{key: entry.Key, value: entry.Value, deleted: entry.Kind == model.EntryDelete, decree: entry.Decree, expiresAt: entry.ExpiresAt}
+func convertOperation(operation *model.Operation, decree model.Decree) record {
+	return record{
+		key: operation.Key, value: operation.Value, deleted: operation.Type == model.TypeNone, valueType: operation.Type,
+		decree: decree, expiresAt: operation.ExpiresAt,
+	}
+}
+
+// cloneOperation returns an operation that has the effect of r, and a copy of its bytes.
+func (r *record) cloneOperation() model.Operation {
+	if r.deleted {
+		return model.Operation{Key: slices.Clone(r.key)}
+	}
+	content := append(append(make([]byte, 0, len(r.key)+len(r.value)), r.key...), r.value...)
+	return model.Operation{Key: content[:len(r.key):len(r.key)], Value: content[len(r.key):], ExpiresAt: r.expiresAt, Type: r.valueType}
 }
 
 // boundDecree sets decreeBound in a record of file that has neither a decree nor a bound.
@@ -62,6 +80,9 @@ func encodeRecord(r *record, storedKey []byte, format uint8) (sstable.InternalKe
 	kind, value := sstable.InternalKeyKindSet, r.value
 	if r.deleted {
 		kind, value = sstable.InternalKeyKindDelete, nil
+	} else if r.valueType > model.TypeString {
+		value = append(make([]byte, 0, 1+binary.MaxVarintLen64+len(value)), byte(r.valueType))
+		kind, value = kindTypedSet, append(binary.AppendUvarint(value, uint64(r.expiresAt)), r.value...)
 	} else if r.expiresAt != 0 {
 		kind, value = kindExpiringSet, append(binary.LittleEndian.AppendUint64(nil, uint64(r.expiresAt)), value...)
 	}
@@ -69,7 +90,7 @@ func encodeRecord(r *record, storedKey []byte, format uint8) (sstable.InternalKe
 }
 
 func (r *record) decode(key *sstable.InternalKey, value []byte) error {
-	*r = record{key: decodeKey(key.UserKey), value: value, decree: model.Decree(key.SeqNum())}
+	*r = record{key: decodeKey(key.UserKey), value: value, valueType: model.TypeString, decree: model.Decree(key.SeqNum())}
 	if r.decree&decreeBoundFlag != 0 {
 		r.decree, r.decreeBound = 0, r.decree&^decreeBoundFlag
 	}
@@ -79,8 +100,20 @@ func (r *record) decode(key *sstable.InternalKey, value []byte) error {
 		r.deleted = true
 	case kind == kindExpiringSet && len(value) >= expirySize:
 		r.expiresAt, r.value = model.ClusterTime(binary.LittleEndian.Uint64(value)), value[expirySize:]
+	case kind == kindTypedSet && r.decodeTypedValue(value):
 	default:
 		return fmt.Errorf("a table record has kind %d and %d bytes, which this version cannot read", kind, len(value))
 	}
 	return nil
+}
+
+func (r *record) decodeTypedValue(stored []byte) (isValid bool) {
+	if len(stored) == 0 || model.ValueType(stored[0]) <= model.TypeString || model.ValueType(stored[0]) > model.TypeOutcome {
+		return false
+	}
+	expiresAt, size := binary.Uvarint(stored[1:])
+	if size > 0 {
+		r.valueType, r.expiresAt, r.value = model.ValueType(stored[0]), model.ClusterTime(expiresAt), stored[1+size:]
+	}
+	return size > 0
 }

@@ -50,21 +50,41 @@ func (s *Store) Scan(partition model.PartitionID, manifest *model.Manifest, star
 	return pairs, nil
 }
 
-// ListKeys returns up to limit live keys of manifest and the later entries, from start on. It reads a bounded part of
+// KeyQuery selects one page of users' keys.
+type KeyQuery struct {
+	Start []byte
+	Limit int
+	// Type, unless it is model.TypeNone, selects the keys of that type.
+	Type model.ValueType
+	// Time is the time by which keys have expired.
+	Time model.ClusterTime
+}
+
+// ListKeys returns up to query.Limit live keys of manifest and the later entries. It reads a bounded part of
 // the tables, so a page may be empty without being the last. It fails like Scan.
-func (s *Store) ListKeys(
-	partition model.PartitionID, manifest *model.Manifest, entries []model.Entry, start []byte, limit int, now model.ClusterTime,
-) (page KeyPage, err error) {
-	sorted, end := selectFirstEntries(entries, start, limit+maxSkippedRecordCount)
+func (s *Store) ListKeys(partition model.PartitionID, manifest *model.Manifest, entries []model.Entry, query KeyQuery) (page KeyPage, err error) {
+	start, limit, now, ownedCount := query.Start, query.Limit, query.Time, 0
+	absentCount := 0
+	for index := range entries {
+		if entry := &entries[index]; entry.Kind == model.EntryDelete || now.HasPassed(entry.ExpiresAt) {
+			absentCount++
+		}
+	}
+	sorted, end := selectFirstEntries(entries, start, max(limit, 1)+min(absentCount, maxSkippedRecordCount))
 	err = s.visitRecords(partition, manifest, sorted, interval{string(start), end}, func(newest *record, it *mergingIterator) bool {
-		if newest.applyTime(now); !newest.deleted {
+		isOwned := newest.valueType.IsOwned() || newest.deleted && !model.IsUserKey(newest.key)
+		if isOwned {
+			ownedCount++
+		} else if newest.applyTime(now); !newest.deleted && (query.Type == model.TypeNone || query.Type == newest.valueType) {
 			page.Keys = append(page.Keys, append([]byte{}, newest.key...))
 			if page.FirstExpiry == 0 || page.FirstExpiry.HasPassed(newest.expiresAt) {
 				page.FirstExpiry = newest.expiresAt
 			}
 		}
-		isFull := len(page.Keys) >= limit || it.readCount-len(page.Keys) >= maxSkippedRecordCount || it.readSize >= maxListReadSize
-		if isFull {
+		isFull := len(page.Keys) >= limit || it.readCount-len(page.Keys)-ownedCount >= maxSkippedRecordCount || it.readSize >= maxListReadSize
+		if isFull && isOwned {
+			end = string(model.GetOwnedRange(model.GetOwner(newest.key)).End)
+		} else if isFull {
 			end = getSuccessor(string(newest.key))
 		}
 		return !isFull
@@ -77,35 +97,43 @@ func (s *Store) ListKeys(
 
 // visitRecords calls visit with the newest record of each of keys, until that returns false. sorted is within keys.
 func (s *Store) visitRecords(
-	partition model.PartitionID, manifest *model.Manifest, sorted []*model.Entry, keys interval, visit func(*record, *mergingIterator) bool,
+	partition model.PartitionID, manifest *model.Manifest, sorted []*record, keys interval, visit func(*record, *mergingIterator) bool,
 ) error {
-	return s.runOpen(func() error {
-		iterator := mergingIterator{store: s, partition: partition}
-		defer iterator.close()
-		iterator.addLayers(slices.Collect(iterateLayers(manifest)), keys, true)
-		iterator.addEntries(sorted, keys.lower)
+	iterator := mergingIterator{store: s, partition: partition}
+	iterator.addEntries(sorted, keys.lower)
+	return iterator.visitLayers(manifest, keys, visit)
+}
+
+// visitLayers is visitRecords for a new iterator. It closes the iterator.
+func (it *mergingIterator) visitLayers(manifest *model.Manifest, keys interval, visit func(*record, *mergingIterator) bool) error {
+	return it.store.runOpen(func() error {
+		defer it.close()
+		it.addLayers(slices.Collect(iterateLayers(manifest)), keys, true)
 		for {
-			source, err := iterator.findNext()
-			if source == nil || !visit(&source.record, &iterator) {
+			source, err := it.findNext()
+			if source == nil || !visit(&source.record, it) {
 				return err
 			}
 		}
 	})
 }
 
-// selectFirstEntries returns the last write of each of the first keyCount keys from start on, in key order. end is
+// selectFirstEntries returns the last write of each of the first keyCount users' keys from start on, in key order. end is
 // above the last of those keys and at most the next one, or "" if entries has no further key.
-func selectFirstEntries(entries []model.Entry, start []byte, keyCount int) (selected []*model.Entry, end string) {
+func selectFirstEntries(entries []model.Entry, start []byte, keyCount int) (selected []*record, end string) {
 	truncate := func() {
 		if selected = sortWrites(selected); len(selected) > keyCount {
-			selected, end = selected[:keyCount], string(selected[keyCount].Key)
+			selected, end = selected[:keyCount], string(selected[keyCount].key)
 		}
 	}
 	for index := range entries {
 		entry := &entries[index]
-		if isWrite(entry) && (end == "" || string(entry.Key) < end) && bytes.Compare(entry.Key, start) >= 0 {
-			if selected = append(selected, entry); len(selected) >= 2*keyCount {
-				truncate()
+		for _, operation := range entry.Operations() {
+			key := operation.Key
+			if (end == "" || string(key) < end) && bytes.Compare(key, start) >= 0 && (entry.Kind != model.EntryTransaction || model.IsUserKey(key)) {
+				if selected = append(selected, new(convertOperation(&operation, entry.Decree))); len(selected) >= 2*keyCount {
+					truncate()
+				}
 			}
 		}
 	}

@@ -1,18 +1,22 @@
 package table
 
 import (
+	"bytes"
 	"cmp"
-	"context"
+	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 )
 
 const (
-	filterPolicy  = bloom.FilterPolicy(10)
-	readAheadSize = 128 << 10
+	tableFormat = sstable.TableFormatPebblev2
+	// footerSize is that of tableFormat: a checksum type, the handles of the metaindex and the index, and a magic number.
+	footerSize   = 53
+	filterPolicy = bloom.FilterPolicy(10)
 )
 
 // comparer does not shorten index separators: each is the last key of its data block. The index then
@@ -30,59 +34,42 @@ func encodeKey(buffer, key []byte) []byte { return append(append(buffer, 'k'), k
 
 func decodeKey(stored []byte) []byte { return stored[1:] }
 
-// getReader returns the file's sstable reader. The reader owns no resource, so it is never closed.
-func (h *handle) getReader() (*sstable.Reader, error) {
-	if reader := h.reader.Load(); reader != nil {
-		return reader, nil
-	}
-	options := h.store.readerOptions
-	assignNumber(&options.CacheOpts.FileNum, h.entry.cacheNumber)
-	reader, err := sstable.NewReader(context.Background(), payload{h}, options)
-	if err == nil {
-		h.reader.Store(reader)
-	}
-	return reader, err
-}
+// isIndexBlock takes the first entry of the top level of an index. The first data block starts the file.
+func isIndexBlock(first block.Handle) bool { return first.Offset != 0 }
 
-// assignNumber sets a field whose type is internal to Pebble.
-func assignNumber[T ~uint64](field *T, value uint64) { *field = T(value) }
-
-// payload presents the verified payload of a file to package sstable.
-type payload struct{ handle *handle }
-
-func (p payload) ReadAt(ctx context.Context, buffer []byte, offset int64) error {
-	return p.NewReadHandle(objstorage.NoReadBefore).ReadAt(ctx, buffer, offset)
-}
-
-func (p payload) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {
-	return &payloadReader{verifier: verifier{handle: p.handle}}
-}
-
-func (p payload) Size() int64 {
-	return cmp.Or(p.handle.descriptor.SSTableSize, p.handle.descriptor.PayloadSize)
-}
-
-func (p payload) Close() error { return nil }
-
+// payloadReader reads the payload of one file. Each result is valid until the next call.
 type payloadReader struct {
 	verifier
 	minReadSize int64
 	// verified holds the verified payload from verifiedOffset.
 	verified       []byte
 	verifiedOffset int64
+	decompressed   []byte
 }
 
-func (r *payloadReader) ReadAt(_ context.Context, buffer []byte, offset int64) error {
-	end := offset + int64(len(buffer))
+func (h *handle) newPayloadReader() *payloadReader {
+	return &payloadReader{verifier: verifier{handle: h}}
+}
+
+// reset selects another file, and keeps the buffers.
+func (r *payloadReader) reset(h *handle) {
+	*r = payloadReader{verifier: verifier{handle: h}, verified: r.verified[:0], decompressed: r.decompressed}
+}
+
+// readRange returns size verified bytes from offset on.
+func (r *payloadReader) readRange(offset, size int64) ([]byte, error) {
+	end := offset + size
+	if offset < 0 || end < offset || end > r.descriptor.PayloadSize {
+		return nil, fmt.Errorf("%d bytes from offset %d are outside the payload of table %v", size, offset, r.descriptor.ID)
+	}
 	if offset < r.verifiedOffset || end > r.verifiedOffset+int64(len(r.verified)) {
 		// An error in a block that was only read ahead is ignored until that block is needed.
 		err := r.fillBuffer(offset, min(max(end, offset+r.minReadSize), r.descriptor.PayloadSize))
 		if err != nil && end > r.verifiedOffset+int64(len(r.verified)) {
-			return err
+			return nil, err
 		}
 	}
-	copy(buffer, r.verified[offset-r.verifiedOffset:])
-	return nil
+	return r.verified[offset-r.verifiedOffset:][:size], nil
 }
 
 // fillBuffer reads the blocks that overlap the byte range from start to end, up to the first bad one.
@@ -90,10 +77,7 @@ func (r *payloadReader) fillBuffer(start, end int64) error {
 	blockSize := r.layout.BlockSize
 	r.verifiedOffset = start / blockSize * blockSize
 	size := divideRoundingUp(end, blockSize)*blockSize - r.verifiedOffset
-	if int64(cap(r.verified)) < size {
-		r.verified = make([]byte, size)
-	}
-	r.verified = r.verified[:0]
+	r.verified = slices.Grow(r.verified[:0], int(size))
 	return r.readBlocks(start/blockSize, r.verified[:size], func(_ int64, data []byte, err error) error {
 		if err == nil {
 			r.verified = r.verified[:len(r.verified)+len(data)]
@@ -102,6 +86,33 @@ func (r *payloadReader) fillBuffer(start, end int64) error {
 	})
 }
 
-func (r *payloadReader) SetupForCompaction()                          { r.minReadSize = readAheadSize }
-func (r *payloadReader) RecordCacheHit(context.Context, int64, int64) {}
-func (r *payloadReader) Close() error                                 { return nil }
+func (r *payloadReader) readFooter() (metaindex, index block.Handle, err error) {
+	footer, err := r.readRange(cmp.Or(r.descriptor.SSTableSize, r.descriptor.PayloadSize)-footerSize, footerSize)
+	if err != nil {
+		return metaindex, index, err
+	}
+	if magic, _ := tableFormat.AsTuple(); !bytes.HasSuffix(footer, []byte(magic)) {
+		return metaindex, index, fmt.Errorf("table %v has no sstable footer at the offset that its descriptor gives", r.descriptor.ID)
+	}
+	metaindex, length := block.DecodeHandle(footer[1:])
+	index, _ = block.DecodeHandle(footer[1+length:])
+	return metaindex, index, nil
+}
+
+// readSSTableBlock returns the verified and decompressed content of a block.
+func (r *payloadReader) readSSTableBlock(location block.Handle) ([]byte, error) {
+	stored, err := r.readRange(int64(location.Offset), int64(location.Length)+block.TrailerLen)
+	if err != nil {
+		return nil, err
+	}
+	stored, indicator := stored[:location.Length], block.CompressionIndicator(stored[location.Length])
+	if indicator == block.NoCompressionIndicator {
+		return stored, nil
+	}
+	size, err := block.DecompressedLen(indicator, stored)
+	if err != nil {
+		return nil, err
+	}
+	r.decompressed = slices.Grow(r.decompressed[:0], size)[:size]
+	return r.decompressed, block.DecompressInto(indicator, stored, r.decompressed)
+}

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -24,8 +22,8 @@ const (
 	// maxTransientFileCount is the part of that budget for the descriptors that exist during one call to the
 	// file system, such as a read of the device.
 	maxTransientFileCount = 32
-	minPageCount          = 64
-	cacheEntryOverhead    = 160
+	// Digest pages take a sixteenth of the cache, within these bounds. Merges, copies and scrubs need each page briefly.
+	minPageCount, maxPageCount = 64, 16384
 	// targetFileSize is the payload size at which a merge starts another file. It bounds the memory of a
 	// writer, the size of a filter, and the work to resume a copy or to rewrite a damaged file.
 	targetFileSize = 128 << 20
@@ -33,7 +31,7 @@ const (
 
 // Options configures a Store.
 type Options struct {
-	// CacheSize is the capacity in bytes of the cache of sstable blocks, filters and digest pages. 0 means 64 MiB.
+	// CacheSize is the capacity in bytes of the cache of summaries, filters, sstable blocks and digest pages. 0 means 64 MiB.
 	CacheSize int64
 	// BlockSize is the block size of new files, a multiple of 16 from 64 to 262144. 0 means one sector.
 	BlockSize int
@@ -47,13 +45,13 @@ type Options struct {
 
 // Store holds the tables of all of a node's partitions.
 type Store struct {
-	disk                  disk
-	blockSize             int64
-	targetFileSize        uint64
-	minStepSize           int64
-	readerOptions         sstable.ReaderOptions
-	writesFormat1         bool
-	pages, filterSegments *lru.Cache[pageKey, []byte]
+	disk           disk
+	blockSize      int64
+	targetFileSize uint64
+	minStepSize    int64
+	writesFormat1  bool
+	cache          *cache
+	pages          *lru.Cache[pageKey, []byte]
 	// receivedSegments holds the repaired filter segments of unreadable sectors, which lookups of other files must not evict.
 	receivedSegments *lru.Cache[pageKey, []byte]
 
@@ -63,6 +61,9 @@ type Store struct {
 	// uncheckedKeys is the rest of the rotation of CheckNextFiles.
 	uncheckedKeys []FileKey
 	changedKeys   []FileKey
+
+	// openMerges has each *Merge with an iterator as a key.
+	openMerges sync.Map
 
 	// gate is held for reading during every call that performs I/O, and for writing by Close.
 	gate   sync.RWMutex
@@ -75,19 +76,21 @@ type Store struct {
 	catalog       map[model.PartitionID]map[FileKey]*catalogEntry
 	handles       *simplelru.LRU[FileKey, *handle]
 	writers       map[*writer]struct{}
-	entryCount    uint64
 	completeBytes int64
+	// partitionBytes sums the sizes in catalog.
+	partitionBytes map[model.PartitionID]int64
 }
 
 // Open lists the tables in fileSystem, which may be read-only. It reads none of them.
 func Open(fileSystem vfs.FS, options Options) (*Store, error) {
 	s := &Store{
-		disk:           disk{fs: vfs.NewRelocating(fileSystem)},
+		disk:           disk{fs: vfs.NewRelocating(fileSystem), deviceSlots: make(chan struct{}, deviceSlotCount)},
 		blockSize:      int64(cmp.Or(options.BlockSize, vfs.SectorSize)),
 		targetFileSize: targetFileSize,
 		minStepSize:    cmp.Or(options.MinStepSize, minStepSize),
 		writesFormat1:  options.WritesFormat1,
 		catalog:        map[model.PartitionID]map[FileKey]*catalogEntry{},
+		partitionBytes: map[model.PartitionID]int64{},
 		writers:        map[*writer]struct{}{},
 	}
 	if err := checkBlockSize(s.blockSize); err != nil {
@@ -102,19 +105,11 @@ func Open(fileSystem vfs.FS, options Options) (*Store, error) {
 	fileCount := cmp.Or(options.MaxOpenFileCount, defaultMaxOpenFileCount)
 	s.maxDescriptorCount = int64(fileCount - min(fileCount/4, maxTransientFileCount))
 	cacheSize := cmp.Or(options.CacheSize, defaultCacheSize)
-	pageBytes, filterBytes := cacheSize/8, cacheSize/4
+	s.cache = newCache(cacheSize - cacheSize/16)
 	// The constructors fail only for a capacity below 1.
-	s.filterSegments, _ = lru.New[pageKey, []byte](int(max(filterBytes/(filterSegmentSize+cacheEntryOverhead), minPageCount)))
 	s.receivedSegments, _ = lru.New[pageKey, []byte](maxReceivedSegmentCount)
-	s.pages, _ = lru.New[pageKey, []byte](int(max(pageBytes/s.blockSize, minPageCount)))
+	s.pages, _ = lru.New[pageKey, []byte](int(min(max(cacheSize/16/s.blockSize, minPageCount), maxPageCount)))
 	s.handles, _ = simplelru.NewLRU(fileCount, func(_ FileKey, evicted *handle) { evicted.release() })
-	cache := pebble.NewCache(cacheSize - pageBytes - filterBytes)
-	defer cache.Unref()
-	s.readerOptions = sstable.ReaderOptions{
-		Comparer: comparer,
-		Filters:  map[string]sstable.FilterPolicy{filterPolicy.Name(): filterPolicy},
-	}
-	s.readerOptions.CacheOpts.CacheHandle = cache.NewHandle()
 	return s, nil
 }
 
@@ -150,13 +145,15 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.closed = true
+	for unfinished := range s.openMerges.Range {
+		unfinished.(*Merge).closeIterator()
+	}
 	for unfinished := range s.writers {
 		unfinished.close()
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.handles.Purge()
-	s.readerOptions.CacheOpts.CacheHandle.Close()
 	return nil
 }
 

@@ -26,7 +26,7 @@ func (s *Store) ListCompleteFiles() (keys []FileKey) {
 	return keys
 }
 
-// ReadUnlistedFile calls visit with each set and delete of a complete file whose manifest is lost, in key order. It
+// ReadUnlistedFile calls visit with model.NewOperationEntry for each record of a complete file whose manifest is lost, in key order. It
 // ends at the first bad block, and at the first error of visit.
 func (s *Store) ReadUnlistedFile(key FileKey, visit func(model.Entry) error) error {
 	return s.runOpen(func() error {
@@ -42,11 +42,7 @@ func (s *Store) ReadUnlistedFile(key FileKey, visit func(model.Entry) error) err
 			if record == nil {
 				return err
 			}
-			entry := model.Entry{Kind: model.EntryDelete, Key: slices.Clone(record.key)}
-			if !record.deleted {
-				entry.Kind, entry.Value, entry.ExpiresAt = model.EntrySet, slices.Clone(record.value), record.expiresAt
-			}
-			if err := visit(entry); err != nil {
+			if err := visit(model.NewOperationEntry(record.cloneOperation())); err != nil {
 				return err
 			}
 		}

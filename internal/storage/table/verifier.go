@@ -21,6 +21,9 @@ type verifier struct {
 	*handle
 	// readsDevice bypasses the page cache.
 	readsDevice bool
+	// indexDigests, from the file's summary, and hashes save the reads of pages.
+	indexDigests []byte
+	hashes       blockHashes
 	// lastPage, or lastError, is the result of the last lookup of a page, at lastPageIndex. No page has
 	// index 0.
 	lastPageIndex int64
@@ -32,6 +35,9 @@ type verifier struct {
 func (v *verifier) getDigest(block int64) (model.Digest, error) {
 	if block == v.layout.BlockCount-1 {
 		return v.descriptor.Digest, nil
+	}
+	if offset := (block - v.layout.mirrorStart) * digestSize; offset >= 0 && offset < int64(len(v.indexDigests)) {
+		return model.Digest(v.indexDigests[offset:]), nil
 	}
 	index, offset := v.layout.getParent(block)
 	if index != v.lastPageIndex {
@@ -59,8 +65,11 @@ func (v *verifier) loadPage(block int64) ([]byte, error) {
 
 // checkBlock returns a CorruptionError unless data is proven to be the content of block.
 func (v *verifier) checkBlock(block int64, data []byte) error {
-	digest, err := v.getDigest(block)
-	if err == nil && digest != computeDigest(v.partition, v.descriptor.ID, block, data) {
+	if v.hashes.matchesBlock(block, data) && !v.entry.hasHadDamage.Load() {
+		return nil
+	}
+	expected, err := v.getDigest(block)
+	if err == nil && expected != computeDigest(v.partition, v.descriptor.ID, block, data) {
 		return v.newCorruption(block)
 	}
 	return err
@@ -71,7 +80,9 @@ func (v *verifier) checkBlock(block int64, data []byte) error {
 func (v *verifier) readRaw(buffer []byte, offset int64) (count int, badOffsets []int64, err error) {
 	read := v.file.ReadAt
 	if v.readsDevice {
-		read = v.file.ReadDeviceAt
+		read = func(buffer []byte, offset int64) (int, error) {
+			return v.store.disk.readInBackground(v.file, buffer, offset)
+		}
 	}
 	if count, badOffsets, err = vfs.ReadAroundBadSectors(read, buffer, offset); errors.Is(err, io.EOF) {
 		err = nil

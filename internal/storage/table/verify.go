@@ -5,12 +5,12 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/platform/bufferpool"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 const (
-	verifyBufferSize = 1 << 20
+	verifyBufferSize = 512 << 10
 	// maxVerifyPassCount exceeds the height of any digest tree.
 	maxVerifyPassCount = 32
 )
@@ -115,7 +115,9 @@ func (h *handle) classifySuspects(suspects []int64, restores bool) (bad, degrade
 func (h *handle) findBadCopies(span Span) (blocks, unusablePages []int64, err error) {
 	v, layout := verifier{handle: h, readsDevice: true}, h.layout
 	stride := min(span.Count, verifyBufferSize/layout.BlockSize)
-	buffer := vfs.NewAlignedBuffer(int(stride * layout.BlockSize))
+	pooled := bufferpool.Get(int(stride * layout.BlockSize))
+	defer bufferpool.Put(pooled)
+	buffer := *pooled
 	checkRange := func(first, offset int64) {
 		for ; first < span.GetEnd() && err == nil; first, offset = first+stride, offset+int64(len(buffer)) {
 			chunk := buffer[:min(stride, span.GetEnd()-first)*layout.BlockSize]

@@ -30,6 +30,7 @@ type writer struct {
 	keyHashes []uint64
 	expiries  expiryDistribution
 	index     indexEstimate
+	hashes    hashCollector
 
 	// buffer holds the bytes from flushedSize on, and digests covers the blocks before them.
 	buffer      []byte
@@ -45,6 +46,7 @@ func (s *Store) newWriter(partition model.PartitionID, id model.FileID, format u
 	w := &writer{
 		store: s, partition: partition, index: newIndexEstimate(int(s.blockSize), keySize),
 		descriptor: model.TableFile{ID: id, Format: format, BlockSize: s.blockSize},
+		hashes:     hashCollector{content: make([]byte, 0, s.blockSize)},
 		path:       FileKey{Partition: partition, ID: id}.GetPath(false),
 	}
 	var err error
@@ -53,7 +55,8 @@ func (s *Store) newWriter(partition model.PartitionID, id model.FileID, format u
 	}
 	options := sstable.WriterOptions{
 		BlockSize: int(s.blockSize), IndexBlockSize: w.index.indexBlockSize, Comparer: comparer,
-		Compression: sstable.SnappyCompression, TableFormat: sstable.TableFormatPebblev2,
+		Compression: sstable.SnappyCompression, TableFormat: tableFormat,
+		BlockPropertyCollectors: []func() sstable.BlockPropertyCollector{func() sstable.BlockPropertyCollector { return &w.hashes }},
 	}
 	// A lookup reads such a filter whole, and that of the oldest run would be the largest.
 	if format == formatWithoutHeaders && !isOldest {
@@ -176,6 +179,7 @@ type writable struct{ writer *writer }
 
 func (o writable) Write(data []byte) error {
 	w := o.writer
+	w.hashes.addPayload(data)
 	if cap(w.buffer)-len(w.buffer) < len(data) {
 		w.buffer = slices.Grow(w.buffer, max(len(data), len(w.buffer))) // append would grow it by a quarter.
 	}

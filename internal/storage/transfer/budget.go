@@ -12,6 +12,8 @@ import (
 const (
 	minRebuildRequestSize = 16 << 10
 	minQuantum            = time.Millisecond
+	// Above fastRate, requests grow faster than the rate. Each costs as much CPU time as 250 kB, and such a link has room for them.
+	fastRate = 80e6
 	// The rebuild requests in flight to one peer carry at most peerWindowDuration of the rate.
 	peerWindowDuration = 50 * time.Millisecond
 	// burstJitterFactor times the jitter of the rate may pass at once, which absorbs late timers.
@@ -39,6 +41,14 @@ type Limits struct {
 	Jitter time.Duration
 	// PacesAll tells that the Rate is near the capacity. Checkpoints and catch-up then wait for it too, ahead of the rebuild.
 	PacesAll bool
+	// WorkRate is the bytes per second that all kinds of WorkKind share, above their floors, or 0 for no limit.
+	WorkRate int64
+	// QuietUntil is the time before which nothing that waits for the budget proceeds.
+	QuietUntil time.Duration
+	// HasLiveWrites tells that the node has recently taken part in clients' writes.
+	HasLiveWrites bool
+	// IsFixed tells that an operator has set the Rate. The log entries for a new copy then wait for it too.
+	IsFixed bool
 	// IsPaused stops the requests for new copies. Holders do not check it, since they cannot tell those from a LongCatchUp.
 	IsPaused bool
 	// OnTransit, if not nil, receives the transit time of each paced request, sent or served.
@@ -76,9 +86,10 @@ type budget struct {
 	window            inboundWindow
 	// waiting holds the requests for second copies, and then the others, each in order of arrival.
 	waiting []waitingRequest
-	// secondCopyUntil is floorInterval after the last request for a second copy, sent or received.
-	secondCopyUntil time.Duration
-	writingCount    int
+	// activeUntil is floorInterval after the last request of each priority, sent or received.
+	activeUntil  [maxPriority + 1]time.Duration
+	work         [workKindCount]workPacer
+	writingCount int
 }
 
 // SetBudget replaces the limits. The host calls it at least every 100 ms.
@@ -107,7 +118,17 @@ func (m *Manager) GetTraffic() (inbound, outbound Traffic) {
 }
 
 // HasSecondCopy reports whether the node is sending or receiving a second copy.
-func (m *Manager) HasSecondCopy() bool { return m.Host.Now() < m.budget.secondCopyUntil }
+func (m *Manager) HasSecondCopy() bool { return m.isActive(SecondCopy) }
+
+// IsRebuilding reports whether the node is sending or receiving a new copy, or one that is far behind.
+func (m *Manager) IsRebuilding() bool { return m.isActive(Rebuild) || m.isActive(SecondCopy) }
+
+// IsShippingMerge reports whether the node is sending or receiving the output of a large merge, or a paced catch-up.
+func (m *Manager) IsShippingMerge() bool { return m.isActive(MergedTables) }
+
+func (m *Manager) isActive(urgency Urgency) bool {
+	return m.Host.Now() < m.budget.activeUntil[urgency.getPriority()]
+}
 
 // GetWriteBacklog estimates how long received blocks queue for the disk.
 func (m *Manager) GetWriteBacklog() time.Duration {
@@ -121,13 +142,11 @@ func (b *budget) reportTransit(transit time.Duration) {
 }
 
 func (m *Manager) noteRequest(request *wire.BlockRequest) {
-	if request.Priority == SecondCopy.getPriority() {
-		m.budget.secondCopyUntil = m.Host.Now() + floorInterval
-	}
+	m.budget.activeUntil[min(request.Priority, maxPriority)] = m.Host.Now() + floorInterval
 }
 
-// IsRebuilding reports whether the node has requested or served rebuild bytes in the last second or two.
-func (m *Manager) IsRebuilding() bool {
+// IsPacing reports whether the node has requested or served paced blocks in the last second or two.
+func (m *Manager) IsPacing() bool {
 	floorTime := max(m.budget.inbound.floorTime, m.budget.outbound.floorTime)
 	return floorTime != 0 && m.Host.Now()-floorTime < floorInterval
 }
@@ -185,7 +204,8 @@ func (b *budget) getBytesIn(duration time.Duration) int64 {
 func (b *budget) getBurstDuration() time.Duration { return burstJitterFactor * b.Jitter }
 
 func (b *budget) getRequestSize() int64 {
-	return min(max(b.getBytesIn(b.Quantum), minRebuildRequestSize), maxRequestSize)
+	size := int64(min(float64(b.getBytesIn(b.Quantum))*max(float64(b.Rate)/fastRate, 1), maxRequestSize))
+	return max(size, minRebuildRequestSize)
 }
 
 // chargeRate counts size bytes against one direction.
@@ -211,7 +231,7 @@ func (m *Manager) hasBudget(direction *pacer, rateDelay time.Duration, resume fu
 		return false
 	}
 	now := m.Host.Now()
-	resumeTime := min(now+rateDelay, direction.floorTime)
+	resumeTime := max(min(now+rateDelay, direction.floorTime), m.budget.QuietUntil)
 	if resumeTime <= now {
 		return true
 	}

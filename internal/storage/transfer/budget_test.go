@@ -12,7 +12,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-func TestCompactionCountsAgainstTheBudgetAndDoesNotWait(t *testing.T) {
+func TestCompactionCountsAgainstTheRebuildRateAndDoesNotWaitForIt(t *testing.T) {
 	const keyCount, valueSize = 200, 1000
 	c := enginetest.NewMemoryCluster(t, enginetest.BlockSize, 1)
 	defer c.Close()
@@ -22,9 +22,10 @@ func TestCompactionCountsAgainstTheBudgetAndDoesNotWait(t *testing.T) {
 	const rate = 10 * keyCount * valueSize
 	for _, limits := range []transfer.Limits{{Rate: rate}, {}} {
 		n.SetBudget(limits)
+		mergeStart := c.Time
 		_, applied := n.CompactManifest(manifest).Apply(manifest)
 		require.True(t, applied)
-		require.Equal(t, start, c.Time)
+		require.LessOrEqual(t, c.Time-mergeStart, enginetest.TickInterval, "the timer of the merge's own pace takes one tick")
 	}
 	require.InEpsilon(t, transfer.GetTransferTime(keyCount*valueSize, rate), n.GetRateTimes()[0]-start, 0.2)
 	require.InEpsilon(t, transfer.GetTransferTime(keyCount*valueSize, rate), n.GetRateTimes()[1]-start, 0.2)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
@@ -21,6 +22,8 @@ const (
 	LongCatchUp
 	// SecondCopy is a Rebuild for a partition that has one copy. It overtakes the others.
 	SecondCopy
+	// MergedTables ships the output of a large merge, within the budget. After maxShippingTime it becomes a Checkpoint.
+	MergedTables
 	// Checkpoint ships the files that a primary has just built.
 	Checkpoint
 	// CatchUp brings a returning copy up to date.
@@ -31,9 +34,13 @@ const (
 
 func (u Urgency) isRebuild() bool { return u <= SecondCopy }
 
+func (u Urgency) isShipping() bool { return u == MergedTables || u == Checkpoint }
+
+const maxPriority = 4
+
 // getPriority returns the Priority of a paced wire.BlockRequest. It follows the order of advancePulls.
 func (u Urgency) getPriority() uint8 {
-	return [...]uint8{Rebuild: 1, LongCatchUp: 1, SecondCopy: 2, CatchUp: 3, Checkpoint: 4}[u]
+	return [...]uint8{Rebuild: 1, LongCatchUp: 1, SecondCopy: 2, MergedTables: 3, CatchUp: 3, Checkpoint: maxPriority}[u]
 }
 
 func (b *budget) isStopped(u Urgency) bool { return b.IsPaused && (u == Rebuild || u == SecondCopy) }
@@ -42,7 +49,7 @@ func (b *budget) getClass(u Urgency) trafficClass {
 	switch {
 	case u == Recovery:
 		return urgentClass
-	case u.isRebuild() || b.PacesAll:
+	case u.isRebuild() || u == MergedTables && !b.IsFixed || b.PacesAll:
 		return pacedClass
 	default:
 		return backgroundClass
@@ -56,6 +63,8 @@ const (
 	// MaxPassCount exceeds the height of any digest tree. A pass obtains at least one level, so only a disk
 	// that does not return what was written needs more.
 	MaxPassCount = 32
+	// maxShippingTime bounds how long the budget delays the next merge of a partition.
+	maxShippingTime = 15 * time.Second
 )
 
 // fetch is one call of Fetch.
@@ -125,7 +134,20 @@ func (m *Manager) Fetch(
 	} else {
 		m.startQueuedFetches(p)
 	}
+	if urgency == MergedTables {
+		m.Host.RunAfter(maxShippingTime, func() { call.raiseUrgency(Checkpoint) })
+	}
 	return func() { m.endFetch(call) }
+}
+
+func (c *fetch) raiseUrgency(urgency Urgency) {
+	for _, f := range c.files {
+		if !c.ended && f.urgency < urgency {
+			if f.urgency = urgency; f.pull != nil {
+				f.pull.urgency = urgency
+			}
+		}
+	}
 }
 
 func (m *Manager) addFile(call *fetch, p *partitionState, file model.TableFile, source model.NodeID, urgency Urgency) error {

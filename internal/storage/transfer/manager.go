@@ -127,7 +127,7 @@ func (m *Manager) GetStats() Stats {
 	stats := m.stats
 	stats.TableBytes = m.Store.GetCompleteBytes()
 	for _, f := range m.fileFetches {
-		if stats.FetchedFileBytes += f.file.Size; f.urgency != Checkpoint {
+		if stats.FetchedFileBytes += f.file.Size; !f.urgency.isShipping() {
 			stats.BytesRemaining, stats.IsCopying = stats.BytesRemaining+f.getRemainingBytes(), true
 		} else {
 			stats.BytesUnshipped += f.getRemainingBytes()

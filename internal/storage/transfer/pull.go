@@ -122,7 +122,7 @@ func (m *Manager) stopPull(p *pull, err error) {
 // because it is small and releases log space.
 func (m *Manager) advancePulls() {
 	now := m.Host.Now()
-	for _, urgency := range [...]Urgency{Recovery, Checkpoint, CatchUp, SecondCopy, LongCatchUp, Rebuild} {
+	for _, urgency := range [...]Urgency{Recovery, Checkpoint, CatchUp, MergedTables, SecondCopy, LongCatchUp, Rebuild} {
 		if m.budget.getClass(urgency) == pacedClass {
 			m.advancePacedPulls(urgency, now)
 			continue

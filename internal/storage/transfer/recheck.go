@@ -10,6 +10,7 @@ import (
 // RecheckLostBlocks tries again to repair the lost blocks of manifest's files, and makes RunWithRepair await the result. The
 // host calls it when a recovery has brought back holders that were down when those blocks were found.
 func (m *Manager) RecheckLostBlocks(partition model.PartitionID, manifest *model.Manifest) {
+	m.restartProbes(partition)
 	for index := 0; len(m.lostFiles) > 0 && index < len(manifest.Files); index++ {
 		f := m.FindLostFile(partition, &manifest.Files[index])
 		if f == nil {
@@ -26,6 +27,17 @@ func (m *Manager) RecheckLostBlocks(partition model.PartitionID, manifest *model
 				waiter()
 			}
 		})
+	}
+}
+
+// restartProbes keeps the running repairs of partition from giving up on a holder that has returned since its last probe.
+func (m *Manager) restartProbes(partition model.PartitionID) {
+	for _, p := range m.pulls {
+		for _, h := range p.holders {
+			if p.partition == partition && !h.answered {
+				h.probing, h.nextProbeTime = false, 0
+			}
+		}
 	}
 }
 

@@ -68,7 +68,7 @@ func (m *Manager) handleReply(from model.NodeID, reply *wire.BlockReply) {
 	if !h.peer.isArchive {
 		m.chargeRate(&m.budget.inbound, m.budget.addInboundMargin(size))
 	}
-	if p.urgency == Checkpoint {
+	if p.urgency.isShipping() {
 		m.stats.BytesShipped += size
 	} else {
 		m.stats.BytesCopied += size

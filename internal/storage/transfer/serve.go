@@ -57,10 +57,14 @@ func (m *Manager) serveRequest(from model.NodeID, request *wire.BlockRequest, re
 	if reply.Background = isPaced; isPaced {
 		m.chargeFloor(&m.budget.outbound, size)
 	}
+	readExtents := m.Store.ReadExtents
+	if isPaced {
+		readExtents = m.Store.ReadExtentsInBackground
+	}
 	var bad []int64
 	pool.Submit(func() (err error) {
 		reply.Buffer = bufferpool.Get(int(size))
-		reply.Extents, bad, err = m.Store.ReadExtents(partition, file, span, *reply.Buffer)
+		reply.Extents, bad, err = readExtents(partition, file, span, *reply.Buffer)
 		return err
 	}, func(err error) {
 		// The only corruption that fails the whole read is an absent file.

@@ -30,23 +30,19 @@ func (s *Semaphore) Release() {
 // WorkerPool bounds the concurrent calls to Host.Go for one kind of work. Callers bound its queue: reads and
 // block requests by IsFull, and the others by having few tasks per partition or per admitted request.
 type WorkerPool struct {
-	manager     *Manager
-	slots       Semaphore
-	workerCount int
+	manager *Manager
+	slots   Semaphore
 }
 
 const maxQueuedTaskCount = 1 << 15
 
 // NewWorkerPool returns a pool that reports local errors to m.
 func (m *Manager) NewWorkerPool(workerCount int) WorkerPool {
-	return WorkerPool{manager: m, slots: Semaphore{Available: workerCount}, workerCount: workerCount}
+	return WorkerPool{manager: m, slots: Semaphore{Available: workerCount}}
 }
 
 // IsFull reports whether the queue has reached its bound.
 func (p *WorkerPool) IsFull() bool { return len(p.slots.waiting) >= maxQueuedTaskCount }
-
-// IsRunning reports whether any worker is busy.
-func (p *WorkerPool) IsRunning() bool { return p.slots.Available < p.workerCount }
 
 // Submit runs work on a worker, and then done on the event loop.
 func (p *WorkerPool) Submit(work func() error, done func(error)) {

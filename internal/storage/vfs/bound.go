@@ -18,7 +18,7 @@ func (l *DirectoryLock) BindFS(base FS) FS { return boundFS{base, l} }
 func (l *DirectoryLock) checkPath() error {
 	status, err := statPath(l.file.Name())
 	switch {
-	case err == nil && status.Dev == l.status.Dev && status.Ino == l.status.Ino:
+	case err == nil && status.Dev_major == l.status.Dev_major && status.Dev_minor == l.status.Dev_minor && status.Ino == l.status.Ino:
 		return nil
 	case err == nil || errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("the data directory %s was unmounted, moved or replaced; put it back, or restart the process: %w",

@@ -20,7 +20,16 @@ func IsZero(data []byte) bool {
 	return true
 }
 
-// memorySector is one sector of a file. Bytes beyond len(data) are zero, so preallocation is free.
+// blankHeaderLength is the part of a blank that is not zeros.
+const blankHeaderLength = 32
+
+// IsBlank reports whether data has the shape of the sector with which a log file is preallocated: a header whose file number,
+// at offset 16, is 0, and no body.
+func IsBlank(data []byte) bool {
+	return len(data) == SectorSize && IsZero(data[16:24]) && IsZero(data[blankHeaderLength:])
+}
+
+// memorySector is one sector of a file. Bytes beyond len(data) are zero, so preallocation is cheap.
 type memorySector struct {
 	data   []byte
 	shared bool // data may belong to a clone too, and is copied before a write
@@ -29,6 +38,9 @@ type memorySector struct {
 func (s *memorySector) write(data []byte, offset int) {
 	if offset >= len(s.data) && IsZero(data) {
 		return
+	}
+	if IsBlank(data) {
+		*s, data = memorySector{}, data[:blankHeaderLength]
 	}
 	if s.shared {
 		*s = memorySector{data: slices.Clone(s.data)}

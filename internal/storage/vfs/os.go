@@ -45,7 +45,7 @@ func LockDirectory(directory string) (*DirectoryLock, error) {
 		return nil, errors.Join(fmt.Errorf("lock directory %s: %w", directory, err), file.Close())
 	}
 	lock := &DirectoryLock{file: file}
-	if err := unix.Fstat(int(file.Fd()), &lock.status); err != nil {
+	if err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, statusMask, &lock.status); err != nil {
 		return nil, errors.Join(&fs.PathError{Op: "stat", Path: directory, Err: err}, lock.Close())
 	}
 	return lock, nil
@@ -54,7 +54,7 @@ func LockDirectory(directory string) (*DirectoryLock, error) {
 // DirectoryLock is an exclusive lock on a directory. Its descriptor keeps the directory's inode number from being reused.
 type DirectoryLock struct {
 	file   *os.File
-	status unix.Stat_t
+	status unix.Statx_t
 }
 
 // Close unlocks explicitly, because a child between fork and exec shares the descriptor.
@@ -84,12 +84,16 @@ func (o *osFS) Stat(name string) (FileInfo, error) {
 	if err != nil {
 		return FileInfo{}, &fs.PathError{Op: "stat", Path: o.getPath(name), Err: err}
 	}
-	return FileInfo{Inode: status.Ino, Size: status.Size}, nil
+	return FileInfo{Inode: status.Ino, Size: int64(status.Size)}, nil
 }
 
-func statPath(path string) (status unix.Stat_t, err error) {
+// statusMask omits the timestamps. Once they have been read, Linux updates the inode at the next write, and the log's next sync
+// may write it (journal/write-latency.md).
+const statusMask = unix.STATX_TYPE | unix.STATX_INO | unix.STATX_SIZE
+
+func statPath(path string) (status unix.Statx_t, err error) {
 	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-		err = unix.Stat(path, &status)
+		err = unix.Statx(unix.AT_FDCWD, path, 0, statusMask, &status)
 	}
 	return status, err
 }

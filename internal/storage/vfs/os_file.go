@@ -72,8 +72,11 @@ func (f osFile) ReadDirectAt(sectors []byte, offset int64) (count int, err error
 }
 
 func (f osFile) WriteDirectAt(sectors []byte, offset int64) error {
-	aligned := NewAlignedBuffer(len(sectors))
-	copy(aligned, sectors)
+	aligned := sectors
+	if !isMemoryAligned(sectors) {
+		aligned = NewAlignedBuffer(len(sectors))
+		copy(aligned, sectors)
+	}
 	err := f.useDirectDescriptor("write", unix.O_WRONLY, func(descriptor int) error {
 		for count := 0; count < len(aligned); {
 			length, err := unix.Pwrite(descriptor, aligned[count:], offset+int64(count))

@@ -10,7 +10,7 @@ import (
 	"syscall"
 )
 
-// relocatedSuffix is appended to a name whose inode is corrupt.
+// relocatedSuffix is appended to a name whose inode is corrupt, also to one that already has it.
 const relocatedSuffix = ".relocated"
 
 // isCorruptInode reports whether the file system has found its metadata invalid (EUCLEAN) or its checksum wrong (EBADMSG).
@@ -20,24 +20,31 @@ func isCorruptInode(err error) bool {
 
 type relocatingFS struct {
 	FS
-	// relocated is the set of names whose files have relocatedSuffix.
-	relocated sync.Map
+	// baseNames maps the name of each relocated file to its name in the base FS.
+	baseNames sync.Map
 }
 
 // NewRelocating returns an FS in which a file with a corrupt inode is missing, and can be created again. Only fsck can remove
 // or replace that inode, so the new file has another name in base. The caller must List a directory before using its files.
 func NewRelocating(base FS) FS { return &relocatingFS{FS: base} }
 
+func (r *relocatingFS) getBaseName(name string) string {
+	if baseName, isRelocated := r.baseNames.Load(name); isRelocated {
+		return baseName.(string)
+	}
+	return name
+}
+
 // useName calls operation with the name that the file has in the base FS.
 func (r *relocatingFS) useName(name string, operation func(baseName string) error) error {
-	if _, isRelocated := r.relocated.Load(name); !isRelocated {
-		err := operation(name)
-		if !isCorruptInode(err) || !r.hasCorruptInode(name) {
+	for baseName := r.getBaseName(name); ; {
+		err := operation(baseName)
+		if !isCorruptInode(err) || !r.hasCorruptInode(baseName) {
 			return err
 		}
-		r.relocated.Store(name, true)
+		baseName += relocatedSuffix
+		r.baseNames.Store(name, baseName)
 	}
-	return operation(name + relocatedSuffix)
 }
 
 // hasCorruptInode excludes a corrupt directory or allocation map, which gives the same errors and says nothing about the file.
@@ -82,9 +89,12 @@ func (r *relocatingFS) Rename(oldName, newName string) error {
 func (r *relocatingFS) List(directory string) ([]string, error) {
 	names, err := r.FS.List(directory)
 	for index := range names {
-		if name, isRelocated := strings.CutSuffix(names[index], relocatedSuffix); isRelocated {
-			names[index] = name
-			r.relocated.Store(path.Join(directory, name), true)
+		baseName := path.Join(directory, names[index])
+		for strings.HasSuffix(names[index], relocatedSuffix) {
+			names[index] = strings.TrimSuffix(names[index], relocatedSuffix)
+		}
+		if name := path.Join(directory, names[index]); len(baseName) > len(r.getBaseName(name)) {
+			r.baseNames.Store(name, baseName)
 		}
 	}
 	slices.Sort(names)

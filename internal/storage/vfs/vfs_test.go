@@ -13,10 +13,11 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
 func TestMemoryMatchesOS(t *testing.T) {
-	rapid.Check(t, func(r *rapid.T) {
+	propertytest.Check(t, func(r *rapid.T) {
 		onDisk, err := vfs.NewOS(t.TempDir())
 		require.NoError(r, err)
 		memory := vfs.NewMemory()

@@ -3,8 +3,7 @@ package wal
 import (
 	"fmt"
 	"math"
-
-	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"sync/atomic"
 )
 
 // At most 1/maxSkippedDivisor of a segment stays unused to keep a batch in one frame.
@@ -14,29 +13,30 @@ const maxSkippedDivisor = 4
 type commitState struct {
 	// outgoing is the former incoming batch, and unwritten is its suffix that is in no frame yet.
 	outgoing, unwritten batch
-	// synced is the frame of the previous step, whose copy is not written yet. It is in the active
-	// segment, and its recordCount is zero if there is none.
-	synced      frame
-	syncedTable []byte
 	// failed is a step that a lack of space or memory interrupted. Its segment is nil if there is none.
 	failed commitStep
 	// unopened is a used spare that could not be opened, or nil.
 	unopened *logFile
 	writer   sectorWriter
+	// syncsFrameFirst is the value of SetFrameSync, which any goroutine may call.
+	syncsFrameFirst atomic.Bool
 }
 
 // commitStep is the I/O of one call of Sync.
 type commitStep struct {
 	segment  *activeSegment
 	prepared LSN
-	// frame describes records. Its recordCount is zero if the step writes only a copy.
+	// frame describes records.
 	frame   frame
 	records batch
 }
 
-// Sync runs one group commit step with one file sync: it writes the header copies of the previous
-// step's records, and the records that were appended since. It returns the LSN up to which records
-// are prepared. The caller repeats it while HasPending is true.
+// SetFrameSync selects whether a group commit also syncs its frame before it writes the copy. Earlier releases need that
+// order: they take a torn frame with a valid copy for damage.
+func (l *Log) SetFrameSync(isEnabled bool) { l.syncsFrameFirst.Store(isEnabled) }
+
+// Sync runs one group commit with one file sync: it writes a frame of appended records and the copy of its headers. It
+// returns the LSN up to which records are prepared. The caller repeats it while HasPending is true.
 //
 // An error is permanent unless it matches ErrNoSpace.
 func (l *Log) Sync() (prepared LSN, err error) {
@@ -62,8 +62,6 @@ func (l *Log) Sync() (prepared LSN, err error) {
 
 // planStep assigns unwritten records to a frame. If nothing can be written to the active segment, it
 // returns a step without a segment, and the sector count that the next record requires, if any.
-//
-// A frame and its copy share a segment, and the next segment starts only after that copy is synced.
 func (l *Log) planStep() (step commitStep, requiredSectorCount int, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -85,8 +83,6 @@ func (l *Log) planStep() (step commitStep, requiredSectorCount int, err error) {
 		step.frame = l.active.unallocated.allocateFrame(l.written+1, step.records)
 		l.unwritten.removePrefix(step.records)
 		l.written, l.active.last = step.frame.getLast(), step.frame.getLast()
-	}
-	if l.written > l.prepared {
 		step.segment = l.active
 	} else if l.unwritten.recordCount > 0 {
 		firstRecord := l.unwritten.getPrefix(1, math.MaxInt)
@@ -142,43 +138,26 @@ func (l *Log) writeStep(step commitStep) error {
 }
 
 func (l *Log) writeStepSectors(step commitStep) error {
-	file, number := step.segment.file, step.segment.name.number
-	copyHeader := sectorHeader{number, l.synced.copyStart, step.prepared, l.synced}
-	frameHeader := sectorHeader{number, step.frame.dataStart, step.prepared, step.frame}
-	switch {
-	case step.frame.recordCount == 0:
-		return vfs.WriteDurablyAt(file, l.writer.encodeSectors(copyHeader, l.syncedTable, nil), convertToBytes(copyHeader.index))
-	case l.synced.recordCount == 0:
-		sectors := l.writer.encodeSectors(frameHeader, step.records.table, step.records.payloads)
-		return vfs.WriteDurablyAt(file, sectors, convertToBytes(frameHeader.index))
-	}
-	if err := l.writer.writeSectors(file, copyHeader, l.syncedTable, nil); err != nil {
+	file, header := step.segment.file, sectorHeader{step.segment.name.number, step.frame.dataStart, step.prepared, step.frame}
+	if err := l.writer.writeSectors(file, header, step.records.table, step.records.payloads); err != nil {
 		return err
 	}
-	if err := l.writer.writeSectors(file, frameHeader, step.records.table, step.records.payloads); err != nil {
+	if l.syncsFrameFirst.Load() {
+		if err := file.Sync(); err != nil {
+			return err
+		}
+	}
+	header.index = step.frame.copyStart
+	if err := l.writer.writeSectors(file, header, step.records.table, nil); err != nil {
 		return err
 	}
 	return file.Sync()
 }
 
 func (l *Log) completeStep(step commitStep) (prepared LSN) {
-	l.syncedTable = append(l.syncedTable[:0], step.records.table...)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.synced.recordCount > 0 {
-		l.prepared = l.synced.getLast()
-		step.segment.markPrepared(l.synced)
-	}
-	l.synced, l.failed = step.frame, commitStep{}
+	step.segment.markPrepared(step.frame)
+	l.prepared, l.failed = step.frame.getLast(), commitStep{}
 	return l.prepared
-}
-
-// GetSynced returns the last record whose frame has been synced. A power cut does not tear it, although it may not be prepared.
-func (l *Log) GetSynced() LSN {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.synced.recordCount == 0 {
-		return l.prepared
-	}
-	return l.synced.getLast()
 }

@@ -35,7 +35,7 @@ func TestBatchSkipsTheEndOfASegment(t *testing.T) {
 	records := appendBatchAtSegmentEnd(t, log)
 	require.NoError(t, log.Preallocate())
 	syncStep(t, log)
-	require.Equal(t, LSN(len(records)), log.GetSynced())
+	require.Equal(t, LSN(len(records)), log.prepared)
 	requireRecordsAfterRestart(t, fs, log, records)
 }
 
@@ -43,14 +43,12 @@ func TestLaterRecordsShareTheFrameOfASplitBatch(t *testing.T) {
 	fs := vfs.NewMemory()
 	log, _, _ := openLog(t, fs, Options{})
 	records := appendBatchAtSegmentEnd(t, log)
-	committed := log.GetSynced()
+	committed := log.prepared
 	syncStep(t, log)
-	require.Greater(t, log.GetSynced(), committed, "a log that lacks a spare uses every sector")
-	require.Less(t, log.GetSynced(), LSN(len(records)))
-	records = append(records, appendRecord(log, 60, 100))
-	syncStep(t, log) // It writes the last copy to the full segment.
+	require.Greater(t, log.prepared, committed, "a log that lacks a spare uses every sector")
+	require.Less(t, log.prepared, LSN(len(records)))
 	records = append(records, appendRecord(log, 60, 100))
 	syncStep(t, log)
-	require.Equal(t, LSN(len(records)), log.GetSynced())
+	require.Equal(t, LSN(len(records)), log.prepared)
 	requireRecordsAfterRestart(t, fs, log, records)
 }

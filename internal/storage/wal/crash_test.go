@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
@@ -138,7 +139,7 @@ func checkRecovery(t require.TestingT, disk *fault.Disk, model *logModel) {
 }
 
 func TestPowerCutAtEveryStepLosesNoPreparedRecord(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		operations := rapid.SliceOfN(rapid.Custom(generateOperation), 4, 14).Draw(t, "operations")
 		seed := rapid.Uint64().Draw(t, "seed")
 		for step, isComplete := 1, false; !isComplete; step++ {
@@ -152,7 +153,7 @@ func TestPowerCutAtEveryStepLosesNoPreparedRecord(t *testing.T) {
 }
 
 func TestRepeatedFailuresLoseNoPreparedRecord(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		disk, model := newDisk(), newLogModel()
 		for range 25 {
 			// Small steps interrupt Open itself.
@@ -171,7 +172,7 @@ func TestRepeatedFailuresLoseNoPreparedRecord(t *testing.T) {
 }
 
 func TestLyingDiskGivesAShorterLog(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		var now time.Duration
 		disk := fault.NewDisk(func() time.Duration { now += time.Millisecond; return now })
 		log, _, _ := openLog(t, disk.FS(), smallOptions)

@@ -84,14 +84,13 @@ func findAffectedRecords(records []Record, header sectorHeader, kind fileKind) (
 	return indexes
 }
 
-// modeOtherFile replaces a sector with the one at the same index of another file, or of an earlier use
-// of the same file.
+// modeOtherFile replaces a sector with the one at the same index of a later file.
 const modeOtherFile = "other_file"
 
 func corruptSectors(t *testing.T, fs vfs.FS, mode string, addresses ...sectorAddress) {
 	for _, address := range addresses {
 		sector := readSector(t, fs, address)
-		if mode == modeOtherFile || slices.Max(sector) == 0 {
+		if mode == modeOtherFile || vfs.IsBlank(sector) {
 			// fault.DamageSector accepts only sectors that hold data.
 			binary.LittleEndian.PutUint64(sector[16:], address.name.number+1000)
 			binary.LittleEndian.PutUint64(sector, xxh3.Hash(sector[8:]))
@@ -160,7 +159,8 @@ func checkBadSector(t *testing.T, fs vfs.FS, mode string, address sectorAddress,
 }
 
 // buildSingleRecordFrames returns a log of one segment in which frame i is sector i, and its copy is
-// sector i from the end. The last frame has no copy yet.
+// sector i from the end. It has the tail of a release that wrote each copy with the next frame: the last frame has no copy, and
+// no sector proves the last two.
 func buildSingleRecordFrames(t *testing.T, frameCount int) (fs vfs.FS, records []Record, frames, copies []sectorAddress) {
 	fs = newDisk().FS()
 	log, _, _ := openLog(t, fs, Options{})
@@ -170,6 +170,14 @@ func buildSingleRecordFrames(t *testing.T, frameCount int) (fs vfs.FS, records [
 		name := log.active.name
 		frames, copies = append(frames, sectorAddress{name, i}), append(copies, sectorAddress{name, name.sectorCount - 1 - i})
 	}
+	for i := 1; i < frameCount; i++ {
+		sector := readSector(t, fs, frames[i])
+		binary.LittleEndian.PutUint64(sector[24:], uint64(i-1))
+		binary.LittleEndian.PutUint64(sector, xxh3.Hash(sector[8:]))
+		writeSector(t, fs, frames[i], sector)
+	}
+	lastCopy := copies[frameCount-1]
+	require.NoError(t, writeBlanks(openFile(t, fs, lastCopy.name), lastCopy.name, lastCopy.index, lastCopy.index+1))
 	return fs, records, frames, copies
 }
 

@@ -6,11 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
 func TestIncident67LogWithoutACatalogOpensOnAFullDisk(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		disk, model := newDisk(), newLogModel()
 		model.records, model.prepared = []Record{commitRecord(t, &Log{fs: disk.FS()}, 300)}, 1
 		disk.SetFreeBytes(new(int64(0)))

@@ -10,7 +10,7 @@
 //	+---------+---------+-----+----------------------+-----+--------+--------+
 //
 // A frame is one group commit: a header table, then the concatenated payloads. Each frame and each
-// copy starts a new sector. In a segment, a copy is written only after its frame has been synced.
+// copy starts a new sector. A frame and its copy are synced together.
 // The table has one entry per record (all integers are little-endian):
 //
 //	0     8               12               16
@@ -34,6 +34,9 @@
 //	52  u32  frame: table length
 //	56  u32  frame: total payload length
 //	60       4,036 bytes of the frame or the copy, padded with zeros
+//
+// A new file is filled with blanks. A blank has the checksum, the version and the index, and at offset 24 the number
+// that the file had then. All its other bytes are zeros.
 //
 // The catalog is a mirrored file (see package vfs) of unsigned varints. The listed files come first, and
 // then those that await removal or reuse:

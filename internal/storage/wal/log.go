@@ -37,7 +37,7 @@ func (f *logFile) markPrepared(prepared frame) {
 type activeSegment struct {
 	*logFile
 	file vfs.File
-	// unallocated is logFile.gap without the frames that are not yet prepared.
+	// unallocated is logFile.gap without the frame that is being committed.
 	unallocated gap
 }
 
@@ -51,6 +51,8 @@ type Log struct {
 	accepted LSN
 	// takenNumbers is the numbers of unrelated files, which no new file may have.
 	takenNumbers []uint64
+	// lastInheritedNumber is the last file number of earlier runs. Only their files can have sectors of zeros.
+	lastInheritedNumber uint64
 
 	// The lock order is reclaimMutex, allocationMutex, mutex.
 	// reclaimMutex keeps Reclaim from removing a file that Verify reads.

@@ -103,14 +103,13 @@ func listTestFiles(t require.TestingT, fs vfs.FS, kind fileKind) []fileName {
 	return selectFiles(names, kind)
 }
 
-func TestRecordIsPreparedByTheSecondSync(t *testing.T) {
+func TestRecordIsPreparedByOneSync(t *testing.T) {
 	log, _, replay := openLog(t, vfs.NewMemory(), Options{})
 	requireReplay(t, Replay{}, replay)
 	require.False(t, log.HasPending())
 	require.Equal(t, LSN(1), appendRecord(log, 60, 100).LSN)
-	require.Equal(t, LSN(0), syncStep(t, log))
-	appendRecord(log, 60, 100)
 	require.Equal(t, LSN(1), syncStep(t, log))
+	appendRecord(log, 60, 100)
 	require.True(t, log.HasPending())
 	require.Equal(t, LSN(2), syncStep(t, log))
 	require.False(t, log.HasPending())

@@ -51,6 +51,7 @@ func (l *Log) recoverState(replayed *replayer) {
 		l.accepted = replayed.LastLSN
 	}
 	l.lastFileNumber, l.free, l.obsolete = replayed.lastFileNumber, replayed.free, replayed.obsolete
+	l.lastInheritedNumber = replayed.lastFileNumber
 	for _, name := range replayed.names {
 		if name.number > l.lastFileNumber {
 			l.takenNumbers = append(l.takenNumbers, name.number)
@@ -83,10 +84,23 @@ func (l *Log) repairFiles(replayed *replayer, last *scannedFile) error {
 			return fmt.Errorf("repair the end of %s: %w", last.name.getPath(), err)
 		}
 	}
+	for _, file := range replayed.segments {
+		if len(file.zeroed) > 0 && l.isSpare(file.name) {
+			if err := l.replaceZeros(file.name); err != nil {
+				return err
+			}
+		}
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.prepared = replayed.LastLSN
 	return nil
+}
+
+func (l *Log) isSpare(name fileName) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Contains(l.spares, name)
 }
 
 // adoptSegments returns the last segment with a retained frame, or nil. Each later segment is a spare,
@@ -161,7 +175,7 @@ func restoreSize(fs vfs.FS, name fileName) error {
 	return errors.Join(file.Truncate(convertToBytes(name.sectorCount)), file.Sync(), file.Close())
 }
 
-// repairTail erases the dropped frames of the last segment, and completes the two steps of the commit of
+// repairTail erases the dropped frames of the last segment, and completes the commit of
 // its retained frames. The replay may have read the page cache, which keeps the writes that a failed sync
 // has lost. Only the last step of a run can have failed, so only the tail is compared with the device.
 func (l *Log) repairTail(last *scannedFile, replayed *replayer) error {
@@ -177,17 +191,17 @@ func (l *Log) repairTail(last *scannedFile, replayed *replayer) error {
 		if kind == sectorValid {
 			onDevice[index] = header.frame
 		}
-		if kind == sectorValid || kind == sectorUnreadable {
+		if kind == sectorValid || kind == sectorUnreadable || kind == sectorZeroed {
 			dropped = append(dropped, index)
 		}
 		return err
 	})
-	slices.Sort(dropped)
-	for _, index := range slices.Compact(dropped) {
-		if err == nil && last.gap.containsSector(index) {
-			err = writeZeros(file, index, index+1)
-		}
+	if err != nil {
+		return err
 	}
+	slices.Sort(dropped)
+	dropped = slices.DeleteFunc(slices.Compact(dropped), func(index int) bool { return !last.gap.containsSector(index) })
+	err = writeBlanksAt(file, last.name, dropped)
 	// restoreSectors writes those sectors of a frame or a copy that the device lacks, and whose content is known.
 	restoreSectors := func(f *scannedFrame, start int, content []byte, isKnown []bool) (isWritten bool) {
 		for i, body := range slices.Collect(slices.Chunk(content, sectorBodyLength)) {

@@ -22,8 +22,8 @@ func TestIncident37OneBadSectorInAFolioLosesNoIdentifier(t *testing.T) {
 
 func TestIncident38ReplayedFrameOfAFailedSyncIsDurable(t *testing.T) {
 	for committedCount := range 2 {
-		// The sync of the frame fails, or that of its copy.
-		for failingSync := 1; failingSync <= 2; failingSync++ {
+		// The failed sync loses all sectors of the frame and its copy, or those that seed selects.
+		for seed := range uint64(64) {
 			disk := newDisk()
 			log, _, _ := openLog(t, disk.FS(), smallOptions)
 			require.NoError(t, log.Preallocate())
@@ -32,11 +32,8 @@ func TestIncident38ReplayedFrameOfAFailedSyncIsDurable(t *testing.T) {
 				expected = append(expected, commitRecord(t, log, 10))
 			}
 			expected = append(expected, appendRecord(log, 60, 9000))
-			disk.FailSync(failingSync)
-			var err error
-			for err == nil {
-				_, err = log.Sync()
-			}
+			disk.FailFileSync(1, fault.SyncFailure{Partial: seed > 0, Seed: seed})
+			_, err := log.Sync()
 			require.ErrorIs(t, err, syscall.EIO)
 			disk.Crash()
 			_, visited, _ := openLog(t, disk.FS(), smallOptions)

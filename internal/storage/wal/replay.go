@@ -67,6 +67,7 @@ const (
 //
 //	frame sectors | table, from both copies | valid copy sector | provenPrepared | verdict
 //	all valid     | complete                | any               | any            | intact
+//	one unwritten | any                     | any               | no             | torn
 //	some bad      | complete                | yes               | any            | damaged
 //	some bad      | complete                | no                | yes            | damaged
 //	some bad      | complete                | no                | no             | torn
@@ -77,6 +78,8 @@ func classifyFrame(f *scannedFrame, provenPrepared bool) verdict {
 	switch {
 	case !slices.Contains(f.dataValid, false):
 		return verdictIntact
+	case !provenPrepared && f.hasUnwrittenSector():
+		return verdictTorn
 	case isTableComplete && (provenPrepared || slices.Contains(f.copyValid, true)):
 		return verdictDamaged
 	case provenPrepared:

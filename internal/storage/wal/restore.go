@@ -47,7 +47,7 @@ func copySectors(target, source vfs.File, sectorCount int) error {
 	buffer := vfs.NewAlignedBuffer(backgroundWriteSize)[:0]
 	return newDeviceReader(0, sectorCount).readSectors(source.ReadDeviceAt, 0, sectorCount, func(index int, sector []byte) (err error) {
 		if sector == nil {
-			sector = zeros[:vfs.SectorSize]
+			sector = make([]byte, vfs.SectorSize)
 		}
 		if buffer = append(buffer, sector...); len(buffer) == backgroundWriteSize || index == sectorCount-1 {
 			_, err = target.WriteAt(buffer, convertToBytes(index+1)-int64(len(buffer)))

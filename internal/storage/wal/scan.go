@@ -76,6 +76,11 @@ func (f *scannedFrame) getReadableTableLength() int {
 	return f.tableLength
 }
 
+// hasUnwrittenSector reports whether a sector of the frame still has its earlier content.
+func (f *scannedFrame) hasUnwrittenSector() bool {
+	return countIndexes(f.file.unwritten, f.dataStart, f.getDataEnd()) > 0
+}
+
 func (f *scannedFrame) addSector(index int, body []byte) {
 	if index < f.copyStart {
 		f.dataValid[index-f.dataStart] = true
@@ -95,9 +100,9 @@ type scannedFile struct {
 	// prepared is the highest prepared LSN that a valid sector records.
 	prepared LSN
 	size     int64
-	// valid, invalid and unreadable are sector indexes in ascending order. Foreign sectors are invalid.
-	valid, invalid, unreadable []int
-	foreignCount               int
+	// These are sector indexes in ascending order. Foreign sectors are invalid.
+	valid, unwritten, zeroed, invalid, unreadable []int
+	foreignCount                                  int
 	// lacksLastCopy means that the last retained frame is intact, and that a sector of its copy is unused.
 	lacksLastCopy bool
 	// hasID means that a valid sector has the log's ID.
@@ -107,13 +112,15 @@ type scannedFile struct {
 func (f *scannedFile) hasBadSector() bool { return len(f.invalid)+len(f.unreadable) > 0 }
 
 // countBadSectors counts the corrupt and the unreadable sectors in [start, end).
-func (f *scannedFile) countBadSectors(start, end int) (count int) {
-	for _, indexes := range [][]int{f.invalid, f.unreadable} {
-		first, _ := slices.BinarySearch(indexes, start)
-		last, _ := slices.BinarySearch(indexes, end)
-		count += last - first
-	}
-	return count
+func (f *scannedFile) countBadSectors(start, end int) int {
+	return countIndexes(f.invalid, start, end) + countIndexes(f.unreadable, start, end)
+}
+
+// countIndexes counts the ascending indexes that are in [start, end).
+func countIndexes(indexes []int, start, end int) int {
+	first, _ := slices.BinarySearch(indexes, start)
+	last, _ := slices.BinarySearch(indexes, end)
+	return last - first
 }
 
 // hasUnusedSector reports whether one of the sectors from start on, which isValid describes, is neither valid nor bad.
@@ -169,6 +176,10 @@ type frameCollector struct {
 func (c *frameCollector) addSector(index int, sector []byte) error {
 	header, kind, err := c.reader.classifySector(sector, c.file.name, index)
 	switch kind {
+	case sectorUnwritten:
+		c.file.unwritten = append(c.file.unwritten, index)
+	case sectorZeroed:
+		c.file.zeroed = append(c.file.zeroed, index)
 	case sectorUnreadable:
 		c.file.unreadable = append(c.file.unreadable, index)
 	case sectorForeign:

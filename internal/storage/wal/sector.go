@@ -128,8 +128,10 @@ type sectorKind uint8
 
 const (
 	sectorValid sectorKind = iota
-	// sectorUnused holds zeros, or what an earlier use of the file left.
-	sectorUnused
+	// sectorUnwritten holds a blank, or what an earlier use of the file left.
+	sectorUnwritten
+	// sectorZeroed holds zeros or a later file's blank. That is damage within a frame, and harmless elsewhere.
+	sectorZeroed
 	// sectorForeign is an intact sector of another log, or of a later file.
 	sectorForeign
 	sectorCorrupt
@@ -149,13 +151,15 @@ func (r *sectorReader) classifySector(sector []byte, name fileName, index int) (
 	isOwn := id == 0 || r.id == 0 || id == r.id
 	switch {
 	case vfs.IsZero(sector[:sectorHeaderLength]):
-		return header, sectorUnused, nil
+		return header, sectorZeroed, nil
 	case int(order.Uint32(sector[12:])) != index:
 		return header, sectorCorrupt, nil
-	case isOwn && number < name.number:
-		return header, sectorUnused, nil
 	case order.Uint64(sector) != xxh3.Hash(sector[8:]):
 		return header, sectorCorrupt, nil
+	case isLaterBlank(sector, name):
+		return header, sectorZeroed, nil
+	case isOwn && number < name.number:
+		return header, sectorUnwritten, nil
 	case !isOwn || number != name.number:
 		return header, sectorForeign, nil
 	case version == 0 || version > formatVersion:

@@ -75,5 +75,5 @@ func (s *sideFile) writeFrames(file vfs.File) error {
 		next += LSN(len(records))
 	}
 	// Without holes, the file can be reused on a full disk.
-	return writeZeros(file, s.gap.start, s.gap.start+regionGap)
+	return writeBlanks(file, s.name, s.gap.start, s.gap.start+regionGap)
 }

@@ -24,8 +24,6 @@ const (
 	backgroundWriteSize = 512 << 10
 )
 
-var zeros = vfs.NewAlignedBuffer(backgroundWriteSize)
-
 // backgroundFile writes in units of at most backgroundWriteSize, each of which it waits for.
 type backgroundFile struct{ vfs.File }
 
@@ -40,15 +38,6 @@ func (f backgroundFile) WriteAt(data []byte, offset int64) (written int, err err
 		}
 	}
 	return written, nil
-}
-
-func writeZeros(file vfs.File, start, end int) error {
-	for offset, endOffset := convertToBytes(start), convertToBytes(end); offset < endOffset; offset += int64(len(zeros)) {
-		if _, err := file.WriteAt(zeros[:min(endOffset-offset, int64(len(zeros)))], offset); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // HasSpace is false from a preallocation that fails with ENOSPC until one that succeeds. Meanwhile
@@ -114,7 +103,7 @@ func (l *Log) addSpare(requiredSectorCount int) error {
 	l.mutex.Unlock()
 	isRecycled, err := l.reuseFreeFile(&name, requiredSectorCount)
 	if err == nil && !isRecycled {
-		err = l.writeTemporaryFile(name, l.createFile, func(file vfs.File) error { return writeZeros(file, 0, name.sectorCount) })
+		err = l.writeTemporaryFile(name, l.createFile, func(file vfs.File) error { return writeBlanks(file, name, 0, name.sectorCount) })
 	}
 	if err == nil {
 		err = l.publishFile(name)
@@ -142,7 +131,10 @@ func (l *Log) reuseFreeFile(name *fileName, requiredSectorCount int) (isFound bo
 			return false, nil
 		}
 		isIntact, err := l.checkFreeFile(free)
-		if isIntact {
+		if isIntact && free.number <= l.lastInheritedNumber {
+			err = l.replaceZeros(free)
+		}
+		if isIntact && err == nil {
 			name.sectorCount = free.sectorCount
 			err = l.fs.Rename(free.getPath(), name.makeTemporary(l.id).getPath())
 		}
@@ -172,7 +164,7 @@ func (l *Log) checkFreeFile(name fileName) (isIntact bool, err error) {
 	reader := sectorReader{id: l.id}
 	err = reader.readSectors(file.ReadAt, 0, 1, func(index int, sector []byte) error {
 		_, kind, _ := reader.classifySector(sector, name, index)
-		isIntact = kind == sectorValid || kind == sectorUnused
+		isIntact = kind == sectorValid || kind == sectorUnwritten || kind == sectorZeroed
 		return nil
 	})
 	return isIntact, err

@@ -75,7 +75,7 @@ func TestInspectionMatchesTheStartedNodes(t *testing.T) {
 		c.runTask(wire.TaskCheckpoint)
 		c.putKeys(8, 16+c.random.IntN(8))
 		for key := range 4 {
-			c.Send(c.getPrimary(model.PartitionForKey([]byte(formatKey(key)), 2)).ID, wire.OperationSet, formatKey(key))
+			c.Send(c.getPrimary(model.KeyMap{PartitionCount: 2}.FindPartition([]byte(formatKey(key)))).ID, wire.OperationSet, formatKey(key))
 		}
 		c.Run(time.Duration(c.random.IntN(2000)) * time.Microsecond)
 		c.DeposeLeader(0)

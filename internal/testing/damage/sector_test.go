@@ -50,7 +50,7 @@ func startFilledCluster(t *testing.T) *testCluster {
 // quarantineWrite makes a write to partition 0 reach every node except skipped, and has a recovery from disks discard it.
 func (c *testCluster) quarantineWrite(skipped *sim.Node) {
 	key := "discarded"
-	for model.PartitionForKey([]byte(key), c.Config.Partitions) != 0 {
+	for c.Config.GetKeyMap().FindPartition([]byte(key)) != 0 {
 		key += "x"
 	}
 	primary := c.getPrimary(0)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -52,8 +51,9 @@ func TestWaitForAReplacementRestartsAfterTheNodeHasReturned(t *testing.T) {
 	})
 }
 
-// hideReturnFromAReporter fails B twice. A node that is paused in between repeats the first absence to a new leader.
-func (s *scenario) hideReturnFromAReporter(injectFault, endFault func()) {
+// hideReturnFromAReporter fails B twice. A node that is paused in between repeats the first absence to a new leader,
+// reportDelay after its election.
+func (s *scenario) hideReturnFromAReporter(injectFault, endFault func(), reportDelay time.Duration) {
 	reporter := s.listNodesExcept(s.a, s.b, s.c)[0]
 	injectFault()
 	s.Run(45 * time.Second)
@@ -64,21 +64,24 @@ func (s *scenario) hideReturnFromAReporter(injectFault, endFault func()) {
 	s.Run(time.Second)
 	injectFault()
 	s.ElectLeader()
+	s.Run(reportDelay)
 	reporter.Resume()
 }
 
 func TestWaitForAReplacementIgnoresTheAbsenceOfAnEarlierRun(t *testing.T) {
 	runScript(t, absenceOptions, func(s *scenario) {
 		isReplaced := s.watchForReplacement()
-		s.hideReturnFromAReporter(s.b.Kill, func() { s.startNodes(s.b) })
+		s.hideReturnFromAReporter(s.b.Kill, func() { s.startNodes(s.b) }, 0)
 		s.requireNever(55*time.Second, "a replacement before replace_after", isReplaced)
 	})
 }
 
 func TestWaitForAReplacementAfterTwoAbsencesOfOneRun(t *testing.T) {
-	runScript(t, absenceOptions, func(s *scenario) {
+	reportDelays := map[string]time.Duration{"outdated report first": 0, "outdated report last": 2 * time.Second}
+	runVariants(t, absenceOptions, reportDelays, func(s *scenario, reportDelay time.Duration) {
 		isReplaced := s.watchForReplacement()
-		s.hideReturnFromAReporter(s.b.Pause, s.b.Resume)
-		knownbug.ExpectSymptom(s.t, 680, s.RunUntil(55*time.Second, isReplaced), "a copy is replaced before replace_after")
+		s.hideReturnFromAReporter(s.b.Pause, s.b.Resume, reportDelay)
+		s.requireNever(55*time.Second, "a replacement before replace_after", isReplaced)
+		require.True(s.t, s.RunUntil(20*time.Second, isReplaced))
 	})
 }

@@ -53,3 +53,23 @@ func TestStatusShowsTheErrorThatEndedANode(t *testing.T) {
 		require.Equal(s.t, "the node is down", s.waitForCondition(api.ConditionNodeDown, getName(s.b)).Cause)
 	})
 }
+
+func TestAdviceAwaitsAFormerCopyIfTheWriteSetIsWiped(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.writeTable(20)
+		s.dropReplica(s.c)
+		s.writeKey()
+		s.cutPower(s.a, s.b)
+		s.a.Wipe()
+		s.b.Wipe()
+		s.startNodes(s.a, s.b)
+		s.Run(observationPeriod)
+		partition := s.diagnosePartition(0)
+		require.Equal(s.t, "wait for "+getName(s.c), triage.AdviseOnApproval(&partition))
+		summary := triage.Summarize(&api.Diagnosis{Partitions: []api.PartitionDiagnosis{partition}}, nil, false)
+		require.Equal(s.t, []string{getName(s.c)}, summary.KeptDisks)
+		require.Len(s.t, summary.Nodes, 1)
+		require.Equal(s.t, 1, summary.Nodes[0].OnlyCopyCount)
+		require.Zero(s.t, summary.Nodes[0].ProvenCount)
+	})
+}

@@ -147,6 +147,9 @@ func TestFailedStoreDelaysNoWriteAndTheArchiveCatchesUp(t *testing.T) {
 		require.Greater(s.t, len(writes), 100)
 		require.NotEmpty(s.t, s.ListArchiveConditions())
 		s.Run(quietPeriod)
+		s.RunUntil(quietPeriod, func() bool { // The last flush may still be on its way to the backup.
+			return !slices.ContainsFunc(s.listFiles(s.b, "tables"), func(name string) bool { return strings.HasSuffix(name, ".partial") })
+		})
 		require.ElementsMatch(s.t, s.listFiles(s.b, "tables"), s.listFiles(s.a, "tables"), "the primary keeps no table for the archive")
 
 		s.Store.Filter = nil

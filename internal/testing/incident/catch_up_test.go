@@ -105,6 +105,52 @@ func TestReturningCopyMovesOnlyMissedBytesWhenAMergeWasDue(t *testing.T) {
 	})
 }
 
+func TestReturningCopyMovesOnlyMissedBytesAfterMassDeletes(t *testing.T) {
+	runScript(t, filledOptions, func(s *scenario) {
+		const deletedCount, missedCount = filledKeyCount * 2 / 3, flushedKeyCount
+		keys := s.fillWithRuns()
+		s.dropReplica(s.c)
+		for _, key := range keys[:deletedCount] {
+			s.deleteKey(key)
+		}
+		s.writeAndFlush(keys[deletedCount:][:missedCount])
+		s.Run(70 * time.Second)
+
+		receivedSize := s.countReceivedBlocks(s.c)
+		s.c.Start()
+		s.waitUntil("c is a member", func() bool { return getRole(s.c).IsMember() })
+		require.Less(s.t, *receivedSize, 2*missedCount*filledValueSize)
+		s.waitUntil("the delayed merge has run", func() bool { return s.measureTables(s.c) < filledSize/2 })
+		s.verifySoleCopy(s.c)
+	})
+}
+
+// Each new primary pins the runs that it finds, until they exceed the bound on their number.
+func TestReturningCopyMovesOnlyMissedBytesAfterManyFailovers(t *testing.T) {
+	runScript(t, filledOptions, func(s *scenario) {
+		const failoverCount, flushCount, missedCount = 8, 6, filledKeyCount * 3 / 8
+		keys := s.fillWithRuns()
+		s.dropReplica(s.c)
+		for part := range slices.Chunk(keys[:failoverCount*flushCount], flushCount) {
+			for key := range slices.Chunk(part, 1) {
+				s.writeAndFlush(key)
+			}
+			s.cutPower(s.a, s.b)
+			s.startNodes(s.a, s.b)
+			s.waitForWriteSet(s.a, s.b)
+		}
+		s.writeAndFlush(keys[failoverCount*flushCount : missedCount])
+		s.Run(10 * time.Second)
+		require.LessOrEqual(s.t, table.CountRuns(s.getManifest()), 32)
+
+		receivedSize := s.countReceivedBlocks(s.c)
+		s.c.Start()
+		s.waitUntil("c is a member", func() bool { return getRole(s.c).IsMember() })
+		require.Less(s.t, *receivedSize, missedCount*filledValueSize*5/4)
+		s.verifySoleCopy(s.c)
+	})
+}
+
 func TestMergeInFlightIsAbandonedWhenACopyLeaves(t *testing.T) {
 	runScript(t, filledOptions, func(s *scenario) {
 		keys := s.fillWithRuns()

@@ -15,7 +15,7 @@ import (
 func (s *scenario) newKey(partition model.PartitionID) string {
 	for {
 		s.keyCount++
-		if key := fmt.Sprintf("parcel-%05d", s.keyCount); model.PartitionForKey([]byte(key), s.Config.Partitions) == partition {
+		if key := fmt.Sprintf("parcel-%05d", s.keyCount); s.Config.GetKeyMap().FindPartition([]byte(key)) == partition {
 			return key
 		}
 	}

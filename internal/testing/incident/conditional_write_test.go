@@ -1,6 +1,8 @@
 package incident
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -98,15 +100,16 @@ func TestWriteThatDependsOnADamagedKeyIsRefused(t *testing.T) {
 		s.writeTable(8)
 		key := s.getManifest().Files[len(s.getManifest().Files)-1].SmallestKey
 		s.loseBlock(0)
-		for operation, variants := range map[wire.Operation][]history.Arguments{
+		variants := map[wire.Operation][]history.Arguments{
 			wire.OperationSet: {
 				{Condition: history.IfAbsent}, {Condition: history.IfPresent}, {Condition: history.IfEqual}, {ReturnsPrevious: true}, {KeepsTTL: true},
 			},
 			wire.OperationDelete:     {{Condition: history.IfEqual}},
 			wire.OperationExpire:     {{}, {TTL: time.Hour}},
 			wire.OperationTimeToLive: {{}},
-		} {
-			for _, arguments := range variants {
+		}
+		for _, operation := range slices.Sorted(maps.Keys(variants)) {
+			for _, arguments := range variants[operation] {
 				require.Equal(s.t, wire.StatusDamaged, s.requestWith(arguments, operation, key).Response.Status, "%d %+v", operation, arguments)
 			}
 		}

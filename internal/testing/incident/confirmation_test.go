@@ -42,6 +42,21 @@ func (s *scenario) getUnconfirmedCause() string {
 	return ""
 }
 
+// A busy leader tells its holders of a confirmation before the flush in which it applies that entry. The simulated one flushes
+// after each event, so the script keeps an entry pending and edits the report.
+func TestConfirmationOfAPendingEntryIsNoRollback(t *testing.T) {
+	runScript(t, sim.Options{Configure: disableMarks}, func(s *scenario) {
+		interceptMessages[*wire.HoldReply](s, s.b.Address(), sim.Meta, sim.Drop, nil)
+		heartbeats := interceptMessages(s, s.a.Address(), sim.Meta, sim.Deliver, func(sent *wire.Heartbeat) bool {
+			sent.Disk.Confirmed = sent.Disk.Held
+			return sent.Disk.Confirmed.IsAfter(sent.Applied)
+		})
+		s.c.Kill()
+		s.requireNever(observationPeriod, "a halt", s.IsHalted)
+		require.True(s.t, heartbeats.hasMatched())
+	})
+}
+
 func TestLeaderActsOnNoEntryBeforeItsHoldersHaveIt(t *testing.T) {
 	runScript(t, sim.Options{Configure: disableMarks}, func(s *scenario) {
 		replies := interceptMessages[*wire.HoldReply](s, s.b.Address(), sim.Meta, sim.Drop, nil)

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -51,8 +50,12 @@ func TestCorruptInodeOfARelocatedTable(t *testing.T) {
 		require.Zero(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
 		require.Contains(s.t, s.listFiles(s.a, "tables"), name+".relocated")
 		s.a.Disk.SetDenial(fault.Denial{CorruptInodes: []string{"tables/" + name, "tables/" + name + ".relocated"}})
-		s.Run(5 * time.Second)
-		knownbug.ExpectSymptom(s.t, 681, getRole(s.a) == model.RoleNone, "the node has lost its role")
+		s.requireNever(5*time.Second, "the node has lost its role", func() bool { return getRole(s.a) == model.RoleNone })
+		require.Zero(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
+		require.Contains(s.t, s.listFiles(s.a, "tables"), name+".relocated.relocated")
+		s.stopNodes(s.Nodes...)
+		s.startNodes(s.a)
+		s.waitForReader(s.a)
 		s.requireValues(writes...)
 	})
 }

@@ -120,7 +120,11 @@ func TestImpairedBackupsDoNotAllowADrain(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 16, Partitions: 32}, func(s *scenario) {
 		s.b.SlowDisk(100 * time.Millisecond)
 		s.c.SlowDisk(100 * time.Millisecond)
-		s.runLoad(7 * time.Second)
+		// Both disks stay busy, so one window blames both. The first verdict alone would drop its backup.
+		for range 7 * time.Second / loadInterval {
+			s.sendWrite(s.a)
+			s.Run(loadInterval)
+		}
 		require.Len(s.t, s.listAlarms(), 2)
 		require.Len(s.t, s.GetRecord(0).WriteSet, model.ReplicaCount)
 		state := s.pollDrain(s.a)

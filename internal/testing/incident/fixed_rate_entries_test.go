@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pinecrest-freight/salvor/internal/api"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -21,7 +22,8 @@ func TestFixedRateLimitsTheEntriesOfANewCopy(t *testing.T) {
 		s.dropReplica(s.b)
 		s.b.Wipe()
 		s.startNodes(s.b)
-		knownbug.ExpectSymptom(s.t, 630, s.RunUntil(expectedSeconds*time.Second/2, s.IsHealthy), "a new copy receives unflushed entries at over twice the fixed rate")
+		require.False(s.t, s.RunUntil(expectedSeconds*time.Second/2, s.IsHealthy), "a new copy receives unflushed entries at over twice the fixed rate")
+		require.True(s.t, s.RunUntil(expectedSeconds*time.Second, s.IsHealthy), "a new copy receives them at under two thirds of the fixed rate")
 		s.waitForWriteSet(s.a, s.b, s.c)
 		s.requireValues(writes...)
 	})

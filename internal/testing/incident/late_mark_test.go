@@ -9,7 +9,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -20,8 +19,12 @@ func TestLateMarkOfAnUnacknowledgedWriteStopsNothing(t *testing.T) {
 		acknowledged := s.writeKey()
 		beforeWrite := s.waitForIdleDisks()
 		s.cutPower(outsider)
+		confirmations := interceptMessages(s, s.b.Address(), s.a.Address(), sim.Deliver, func(batch *wire.Replication) bool {
+			return batch.Marks.Stored.Grant != 0
+		})
 		write := s.sendWrite(s.a)
 		s.Run(20 * time.Millisecond)
+		s.waitUntil("b has stored the mark", confirmations.hasMatched)
 		require.False(s.t, write.IsOK())
 		s.loseWritesSince(s.a, beforeWrite)
 		s.cutPower(s.b, s.c)
@@ -116,25 +119,86 @@ func TestMarksOfTwoWitnessesStopThePartitionAcrossTheSeal(t *testing.T) {
 	})
 }
 
-// The image of a lacks only a write of another partition. b is intact, and has no entry of partition 0 beyond the seal.
-func TestLateMarkStopsAPartitionWhoseIntactMemberHasNoLaterEntry(t *testing.T) {
-	runMarkScript(t, func(s *scenario, outsider *sim.Node) {
-		s.LeaveFaultModel()
-		s.writeKey()
-		s.Run(fileCheckPeriod)
-		image, restoreMark := s.a.Disk.Snapshot(), s.a.SnapshotMark()
-		for partition := range model.PartitionID(s.Config.Partitions - 1) {
-			s.putKey(s.newKey(partition + 1))
-		}
-		s.a.Restore(image)
-		restoreMark()
-		s.cutPower(s.b, s.c, outsider)
-		s.ElectLeader()
-		s.startNodes(s.a)
-		s.waitForReader(s.a)
+// recoverFromImageOfA makes an image of a the lone reader. The image lacks the results of writeMore, and writes of the other partitions.
+func (s *scenario) recoverFromImageOfA(outsider *sim.Node, writeMore func()) {
+	s.LeaveFaultModel()
+	s.writeKey()
+	s.Run(fileCheckPeriod)
+	image, restoreMark := s.a.Disk.Snapshot(), s.a.SnapshotMark()
+	for partition := range model.PartitionID(s.Config.Partitions - 1) {
+		s.putKey(s.newKey(partition + 1))
+	}
+	writeMore()
+	s.a.Restore(image)
+	restoreMark()
+	s.cutPower(s.b, s.c, outsider)
+	s.ElectLeader()
+	s.startNodes(s.a)
+	s.waitForReader(s.a)
+}
 
-		s.startNodes(s.b, s.c)
-		s.Run(observationPeriod)
-		knownbug.ExpectSymptom(s.t, 640, s.GetRecord(0).IsStopped(), "marks stop a partition that an intact member shows to be complete")
+func TestIntactMemberWithoutALaterEntryPreventsAStopByMarks(t *testing.T) {
+	runMarkScript(t, func(s *scenario, outsider *sim.Node) {
+		s.recoverFromImageOfA(outsider, func() {})
+		s.b.Start()
+		s.c.Start()
+		s.requireNever(observationPeriod, "a stop", func() bool { return s.GetRecord(0).IsStopped() })
+		require.True(s.t, slices.ContainsFunc(s.listAlarms(), s.a.HasMarkAlarm))
+		s.ElectLeader()
+		s.requireNever(observationPeriod, "a stop by the next leader", func() bool { return s.GetRecord(0).IsStopped() })
+		s.writeKey()
 	})
+}
+
+func TestIntactMemberWithoutALaterEntryEndsAStopByMarks(t *testing.T) {
+	runMarkScript(t, func(s *scenario, outsider *sim.Node) {
+		s.recoverFromImageOfA(outsider, func() {})
+		s.startNodes(outsider)
+		s.waitUntil("the partition is stopped", func() bool { return s.GetRecord(0).IsStopped() })
+		s.startNodes(s.b)
+		s.waitUntil("the stop has ended", func() bool { return !s.GetRecord(0).IsStopped() })
+		s.waitForWriteSet(s.a, s.b)
+		s.writeKey()
+		require.Empty(s.t, s.GetLeader().GetHistory(0).Approvals)
+	})
+}
+
+func TestOnlyAnIntactMemberWithoutALaterEntryEndsAStopByMarks(t *testing.T) {
+	// Each variant follows the acknowledgement of a write that the image lacks.
+	variants := map[string]func(s *scenario, beforeWrite time.Duration){
+		"a later entry": func(*scenario, time.Duration) {},
+		"rolled back":   func(s *scenario, beforeWrite time.Duration) { s.loseWritesSince(s.b, beforeWrite) },
+		"wiped":         func(s *scenario, _ time.Duration) { s.b.Wipe() },
+	}
+	runVariants(t, markOptions, variants, func(s *scenario, changeMember func(*scenario, time.Duration)) {
+		outsider := s.waitForOutsider()
+		s.recoverFromImageOfA(outsider, func() {
+			beforeWrite := s.waitForIdleDisks()
+			s.writeKey()
+			changeMember(s, beforeWrite)
+		})
+		s.requireStopOutlastsB(outsider)
+	})
+}
+
+func TestDroppedMemberEndsNoStopByMarks(t *testing.T) {
+	runMarkScript(t, func(s *scenario, outsider *sim.Node) {
+		s.recoverFromImageOfA(outsider, func() {
+			s.dropReplica(s.b)
+			s.writeKey()
+		})
+		s.requireStopOutlastsB(outsider)
+	})
+}
+
+func (s *scenario) requireStopOutlastsB(outsider *sim.Node) {
+	s.t.Helper()
+	s.startNodes(outsider)
+	s.waitUntil("the partition is stopped", func() bool { return s.GetRecord(0).IsStopped() })
+	// The second start finds a log that the seal has clipped.
+	for range 2 {
+		s.cutPower(s.b)
+		s.b.Start()
+		s.requireNever(observationPeriod, "the end of the stop", func() bool { return !s.GetRecord(0).IsStopped() })
+	}
 }

@@ -63,18 +63,45 @@ func TestIncident10FlippedBitInSharedLogCostsOneEntry(t *testing.T) {
 	})
 }
 
+func TestBadLogSectorOfALoneSurvivorDelaysOnlyItsOwnPartition(t *testing.T) {
+	options := markOptions
+	options.Configure = keepEntriesInLog
+	runScript(t, options, func(s *scenario) {
+		outsider := s.waitForOutsider()
+		s.SetValueSize(1000)
+		damagedWrite, intactWrites := s.writeKey(), []*sim.Call(nil)
+		for partition := model.PartitionID(1); int(partition) < options.Partitions; partition++ {
+			intactWrites = append(intactWrites, s.putKey(s.newKey(partition)))
+		}
+		s.cutPower(s.Nodes...)
+		s.damageFrame(s.a, damagedWrite, fault.ModeFlip)
+		s.startNodes(s.a, outsider)
+		s.Run(3 * observationPeriod)
+		s.requireValues(intactWrites...)
+		loss := s.diagnosePartition(0).Loss
+		require.Equal(s.t, []api.Text{api.Text(damagedWrite.Key)}, loss.Keys, "no reachable disk has this acknowledged value")
+
+		s.startNodes(s.b)
+		s.waitUntil("the partition has a primary", func() bool {
+			server := s.getServer()
+			return server != nil && getRole(server) == model.RolePrimary
+		})
+		s.requireValues(damagedWrite)
+	})
+}
+
 func TestIncident11TransientWriteErrorLeavesNoHole(t *testing.T) {
 	type variant struct {
 		selectNode func(*scenario) *sim.Node
 		inject     func(*fault.Disk)
 	}
-	// The first write and sync of a group commit store the frame, and the second ones its identifiers.
+	// The first write of a group commit stores the frame, and the second its identifiers. They share one sync.
 	variants := make(map[string]variant)
 	for role, selectNode := range replicaSelectors {
 		for index := 1; index <= 2; index++ {
 			variants[fmt.Sprintf("write %d of the %s", index, role)] = variant{selectNode, func(disk *fault.Disk) { disk.FailWrite(index) }}
-			variants[fmt.Sprintf("sync %d of the %s", index, role)] = variant{selectNode, func(disk *fault.Disk) { disk.FailSync(index) }}
 		}
+		variants["sync of the "+role] = variant{selectNode, func(disk *fault.Disk) { disk.FailSync(1) }}
 	}
 	runVariants(t, sim.Options{Configure: keepEntriesInLog}, variants, func(s *scenario, v variant) {
 		node := v.selectNode(s)

@@ -55,7 +55,11 @@ func (s *scenario) requireNoUnreportedLoss() (unreadKeys []string) {
 		isRead := false
 		for _, node := range s.Nodes {
 			if r := node.GetReplica(write.Partition); r != nil && r.GetRole().IsServer() {
+				role := r.GetRole()
 				read := s.Request(node.ID, wire.OperationGet, write.Key)
+				if !read.IsOK() && r.GetRole() != role { // A lone reader that becomes the primary refuses its pending reads.
+					read = s.Request(node.ID, wire.OperationGet, write.Key)
+				}
 				require.False(s.t, read.IsOK() && read.Value != write.Value, "%s serves partition %d without the write %+v, which no approval covers",
 					getName(node), write.Partition, getReceipt(write))
 				isRead = isRead || read.IsOK()

@@ -25,7 +25,7 @@ func (s *scenario) observeWithoutQuorum(hasMember bool) *meta.Provisional {
 
 func TestProvisionalDiagnosisPredictsTheLeadersAndHasNoToken(t *testing.T) {
 	runVariants(t, sim.Options{Nodes: 8, Partitions: 32, Manual: true}, provisionalSources, func(s *scenario, hasMember bool) {
-		s.waitForHolderCount(3)
+		s.waitForHolderCount(4)
 		if !hasMember { // Only the members know the mark holders.
 			require.NoError(s.t, s.SetSettings("mark_holders=0"))
 			s.waitForHolderCount(0)
@@ -95,5 +95,14 @@ func TestPrimaryWithoutALeaderRefusesWritesThatCannotCommit(t *testing.T) {
 		s.b.Resume()
 		s.Run(time.Second)
 		s.requireValues(s.writeKey())
+	})
+}
+
+// Only a leader knows which nodes store the log, so the advice would name running nodes, and ask for empty ones.
+func TestProvisionalStatusAsksForNoHoldersOfTheLog(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		for _, condition := range s.observeWithoutQuorum(true).GetStatus().Conditions {
+			require.NotEqual(s.t, api.ConditionMetadataUnconfirmed, condition.Kind)
+		}
 	})
 }

@@ -3,6 +3,7 @@ package incident
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -355,13 +356,18 @@ func TestHolderCountChangesLive(t *testing.T) {
 		marks := interceptMessages(s, anyAddress, anyAddress, sim.Deliver, hasMark)
 		s.writeKey()
 		require.False(s.t, marks.hasMatched())
-		require.ErrorContains(s.t, s.SetSettings("mark_holders=5"), "from 0 to 4")
+		conditions := s.GetLeader().GetStatus().Conditions
+		require.Len(s.t, conditions, 1)
+		require.NoError(s.t, s.SetSettings(strings.TrimPrefix(conditions[0].Next, "salvor settings set ")))
+		s.waitForHolderCount(3)
+		require.Empty(s.t, s.GetLeader().GetStatus().Conditions)
+		require.ErrorContains(s.t, s.SetSettings("mark_holders=7"), "from 0 to 6")
 	})
 }
 
 func TestHoldersAreInOtherRacksAndZones(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 12, Racks: 6, Zones: 3, Partitions: 48}, func(s *scenario) {
-		s.waitForHolderCount(3)
+		s.waitForHolderCount(4)
 		s.Run(time.Second)
 		for _, node := range s.GetState().Nodes {
 			racks, zones := map[string]bool{node.Address.Rack: true}, map[string]bool{node.Zone: true}
@@ -369,7 +375,7 @@ func TestHoldersAreInOtherRacksAndZones(t *testing.T) {
 				stored := s.GetState().GetNode(holder.Member.Node)
 				racks[stored.Address.Rack], zones[stored.Zone] = true, true
 			}
-			require.Len(s.t, racks, 4)
+			require.Len(s.t, racks, 5)
 			require.Len(s.t, zones, 3)
 		}
 		length := s.GetLogLength()

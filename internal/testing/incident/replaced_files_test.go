@@ -204,7 +204,7 @@ func (s *scenario) overwriteFrames(older []fileTree, key string) {
 	for index, target := range s.Nodes {
 		sector := s.findLogSectors(target, key)[0]
 		current, end := s.readFile(target, sector.File), 0
-		for end < len(current) && !vfs.IsZero(current[end:end+vfs.SectorSize]) { // The copies follow the unused sectors.
+		for end < len(current) && !vfs.IsBlank(current[end:end+vfs.SectorSize]) { // The copies follow the unused sectors.
 			end += vfs.SectorSize
 		}
 		require.NoError(s.t, overwriteInPlace(target.Disk.FS(), sector.File, older[index][sector.File][:end]))

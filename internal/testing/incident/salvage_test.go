@@ -49,13 +49,13 @@ func (s *scenario) deleteKey(key string) {
 	require.True(s.t, s.RouteRequest(wire.OperationDelete, key).IsOK())
 }
 
-// waitForSalvage waits until donor has the primary's checkpoint, and that has no lost block.
+// waitForSalvage waits until the primary's checkpoint has no lost block, and donor has it or has deleted its surplus copy.
 func (s *scenario) waitForSalvage(donor *sim.Node) {
 	s.t.Helper()
 	s.waitUntil("the block is salvaged", func() bool {
 		server := s.getServer()
 		return server != nil && getRole(server) == model.RolePrimary && countLostBlocks(server) == 0 &&
-			s.getManifest().Position == donor.GetReplica(0).GetManifest().Position
+			(donor.GetReplica(0) == nil || s.getManifest().Position == donor.GetReplica(0).GetManifest().Position)
 	})
 }
 
@@ -159,6 +159,18 @@ func TestReplacedCopySalvagesALostBlock(t *testing.T) {
 		s.restoreNetwork()
 		s.verifySalvage(s.c)
 		s.waitUntil("the surplus copy is deleted", func() bool { return len(s.GetRecord(0).Copies) == model.ReplicaCount })
+	})
+}
+
+// C cannot salvage the block, so no salvage can end before the leader plans C's role.
+func TestSurplusCopyFollowsWhileABlockIsLost(t *testing.T) {
+	runScript(t, replacementOptions, func(s *scenario) {
+		s.dropReplica(s.c)
+		s.writeTable(20)
+		s.waitUntilHealthy()
+		s.loseBlock(0)
+		s.startNodes(s.c)
+		s.waitUntil("the surplus copy follows the primary", func() bool { return getRole(s.c) == model.RoleLearner })
 	})
 }
 

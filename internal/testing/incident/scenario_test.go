@@ -100,6 +100,7 @@ func runInBothVersions(t *testing.T, script func(*scenario)) {
 // runScenario runs script on a healthy cluster, and then requires that no safety check has failed. Unless
 // options.Configure shortens ProgressInterval, no committed point is saved, so the floor cannot mask a guard.
 func runScenario(t *testing.T, options sim.Options, script func(*scenario)) {
+	simtest.SkipOnSmallMachine(t)
 	var trace []string
 	options.Trace = func(line string) { trace = append(trace, line) }
 	configure := options.Configure

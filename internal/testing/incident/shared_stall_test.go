@@ -48,7 +48,6 @@ func TestPartitionRecoversFromSyncsThatOutlastTheStallTimeout(t *testing.T) {
 	})
 }
 
-// With 4 s for each operation, a group commit outlasts the 6 s after which a formerly fast disk counts as stalled.
 func TestEquallySlowDisksCauseNoRepeatedReopening(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		require.LessOrEqual(s.t, s.countBallotsWithSlowDisks(4*time.Second, 3000), 4, "a partition whose disks are all very slow reopens repeatedly")
@@ -57,11 +56,19 @@ func TestEquallySlowDisksCauseNoRepeatedReopening(t *testing.T) {
 	})
 }
 
+func TestDisksThatTakeTwoStallTimeoutsCauseNoRepeatedReopening(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		require.LessOrEqual(s.t, s.countBallotsWithSlowDisks(8*time.Second, 3000), 4)
+	})
+}
+
 func TestEquallySlowDisksDropNoBackup(t *testing.T) {
-	runWithAndWithoutMarks(t, func(s *scenario, _ bool) {
+	// A backup can be one group commit behind, which with the second latency exceeds the stall timeout.
+	latencies := map[string]time.Duration{"2s": 2 * time.Second, "3.5s": 3500 * time.Millisecond}
+	runVariantsWithAndWithoutMarks(t, sim.Options{}, latencies, func(s *scenario, latency time.Duration) {
 		epochSum, key := s.sumEpochs(), s.newKey(0)
 		for index, node := range s.Nodes { // The differences shift the nodes' group commits against each other.
-			node.SlowDisk(2*time.Second + time.Duration(index)*150*time.Millisecond)
+			node.SlowDisk(latency + time.Duration(index)*150*time.Millisecond)
 		}
 		for range 1200 {
 			s.Send(s.a.ID, wire.OperationSet, key)
@@ -84,5 +91,20 @@ func TestNodeReturnsToAnIdleClusterWhoseDisksAreAsSlow(t *testing.T) {
 		s.a.SlowDisk(latency)
 		s.c.SlowDisk(latency)
 		s.waitUntilHealthy()
+	})
+}
+
+func TestOldStallDoesNotDelayTheDetectionOfAHungDisk(t *testing.T) {
+	runWithAndWithoutMarks(t, func(s *scenario, _ bool) {
+		for _, node := range s.Nodes {
+			node.StallDisk(5 * time.Second)
+		}
+		require.Equal(s.t, 1, s.runWriteBatch(1, waitTimeout))
+		s.Run(30 * time.Second)
+		s.a.StallDisk(time.Minute)
+		startedAt := s.Now()
+		s.RouteWrite(wire.OperationSet, s.newKey(0), waitTimeout)
+		s.waitUntil("the primary has left the write set", func() bool { return len(s.getWriteSet()) < len(s.Nodes) })
+		require.Less(s.t, s.Now()-startedAt, 6500*time.Millisecond)
 	})
 }

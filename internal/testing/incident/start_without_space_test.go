@@ -9,7 +9,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -191,13 +190,21 @@ func TestReadOnlyRunAfterAnUnstoredRun(t *testing.T) {
 }
 
 func TestReadOnlyRunAfterAPowerCutAndAnUnstoredRun(t *testing.T) {
-	runScript(t, withoutRemoteMarks, func(s *scenario) {
+	variants := map[string]func(*scenario){
+		"one read-only run":  func(*scenario) {},
+		"two read-only runs": func(s *scenario) { s.registerAndCutPower(s.a, time.Second) },
+	}
+	runVariants(t, withoutRemoteMarks, variants, func(s *scenario, restart func(*scenario)) {
 		write, generation := s.writeUntilReclamation(), s.getGeneration(s.a)
 		s.cutPower(s.Nodes...)
-		s.runReadOnlyAfterUnstoredRun(write, func() {})
-		knownbug.ExpectSymptom(s.t, 221, s.getGeneration(s.a) != generation, "the disk gets a new generation, and is no witness once its sectors return")
-		s.startNodes(s.b, s.c)
-		s.waitForWriteSet(s.b, s.c)
+		intact := s.runReadOnlyAfterUnstoredRun(write, func() {})
+		restart(s)
+		require.Equal(s.t, generation, s.getGeneration(s.a))
+		intact["identity"] = s.readFile(s.a, "identity")
+		s.writeTree(s.a, intact)
+		s.startNodes(s.a, s.b)
+		require.Equal(s.t, generation, s.getGeneration(s.a))
+		s.waitForWriteSet(s.a, s.b)
 		s.requireValues(write)
 	})
 }

@@ -18,8 +18,8 @@ const respTimeout = 4 * time.Second
 // backlogOptions rules out the refusals of a node whose checkpoints lag.
 var backlogOptions = sim.Options{Configure: func(settings *config.Settings) { settings.MemoryTableSize = 64 << 20 }}
 
-// runWriteBatch starts count writes at once, waits for their outcomes, and returns the number of acknowledged ones.
-func (s *scenario) runWriteBatch(count int, timeout time.Duration) int {
+// runWrites starts count writes at once, and waits for their outcomes.
+func (s *scenario) runWrites(count int, timeout time.Duration) []*sim.Call {
 	calls := make([]*sim.Call, count)
 	for index := range calls {
 		calls[index] = s.RouteWrite(wire.OperationSet, s.newKey(0), timeout)
@@ -27,7 +27,18 @@ func (s *scenario) runWriteBatch(count int, timeout time.Duration) int {
 	for _, call := range calls {
 		s.waitUntil("the write has an outcome", func() bool { return call.Answered })
 	}
-	return len(slices.DeleteFunc(calls, func(call *sim.Call) bool { return !call.IsOK() }))
+	return calls
+}
+
+// runWriteBatch returns the number of acknowledged writes of runWrites.
+func (s *scenario) runWriteBatch(count int, timeout time.Duration) int {
+	return len(slices.DeleteFunc(s.runWrites(count, timeout), func(call *sim.Call) bool { return !call.IsOK() }))
+}
+
+func (s *scenario) setLinkRates(bytesPerSecond int) {
+	for _, node := range s.Nodes {
+		node.SlowLink(bytesPerSecond)
+	}
 }
 
 func (s *scenario) setDiskLatencies(latency time.Duration) {
@@ -68,13 +79,11 @@ func TestBacklogLimitEndsAfterAStall(t *testing.T) {
 }
 
 // A link carries 20 values within the timeout.
-func TestLargeWritesStarveLaterOnesOnSlowLinks(t *testing.T) {
+func TestLargeWritesDoNotStarveLaterOnesOnSlowLinks(t *testing.T) {
 	runScript(t, backlogOptions, func(s *scenario) {
 		const smallBatchSize, batchSize, batchCount = 4, 32, 4
 		s.SetValueSize(16 << 10)
-		for _, node := range s.Nodes {
-			node.SlowLink(80 << 10)
-		}
+		s.setLinkRates(80 << 10)
 		require.Equal(s.t, smallBatchSize, s.runWriteBatch(smallBatchSize, respTimeout), "writes without a backlog")
 		s.runWriteBatch(batchSize, respTimeout)
 		s.runWriteBatch(batchSize, respTimeout)
@@ -82,12 +91,42 @@ func TestLargeWritesStarveLaterOnesOnSlowLinks(t *testing.T) {
 		for range batchCount {
 			acknowledgedCount += s.runWriteBatch(batchSize, respTimeout)
 		}
-		knownbug.ExpectSymptom(s.t, 441, acknowledgedCount < batchCount*smallBatchSize, "almost every write fails while the links are overloaded")
-		for _, node := range s.Nodes {
-			node.SlowLink(0)
-		}
+		require.GreaterOrEqual(s.t, acknowledgedCount, batchCount*smallBatchSize, "acknowledged writes while the links are overloaded")
+		s.setLinkRates(0)
 		s.waitUntilHealthy()
 		s.waitUntil("no link counts as slow", func() bool { return len(s.listOtherAlarms()) == 0 })
+		s.verifyLosslessRecovery()
+	})
+}
+
+// Each batch needs 13 s on a link, which could carry 20 values within every timeout.
+func TestOnsetOfAnOverloadOnSlowLinks(t *testing.T) {
+	runScript(t, backlogOptions, func(s *scenario) {
+		const batchSize = 64
+		s.SetValueSize(16 << 10)
+		s.setLinkRates(80 << 10)
+		require.Positive(s.t, s.runWriteBatch(batchSize, respTimeout), "writes without a backlog")
+		acknowledgedCount := s.runWriteBatch(batchSize, respTimeout) + s.runWriteBatch(batchSize, respTimeout)
+		knownbug.ExpectSymptom(s.t, 441, acknowledgedCount < 4, "almost every write fails in the first seconds of an overload")
+	})
+}
+
+// The stall reopens the partition. Each ballot's entries then queue behind those of the former ones, so the backup seems stalled.
+func TestReopeningOnASlowLinkWithABacklog(t *testing.T) {
+	runScript(t, backlogOptions, func(s *scenario) {
+		const batchSize, batchCount = 64, 6
+		s.SetValueSize(16 << 10)
+		s.setLinkRates(80 << 10)
+		s.c.Kill()
+		s.After(time.Second, func() { s.b.StallDisk(respTimeout) })
+		epochSum := s.sumEpochs()
+		for range batchCount {
+			s.runWriteBatch(batchSize, respTimeout)
+		}
+		knownbug.ExpectSymptom(s.t, 1030, s.sumEpochs() > epochSum+batchCount, "the partition reopens for as long as the overload lasts")
+		s.setLinkRates(0)
+		s.c.Start()
+		s.Run(time.Minute)
 		s.verifyLosslessRecovery()
 	})
 }
@@ -113,7 +152,7 @@ func TestAwaitedWritesStartNoBacklogLimit(t *testing.T) {
 	runScript(t, backlogOptions, func(s *scenario) {
 		const batchSize = 200
 		s.SetValueSize(1 << 10)
-		s.setDiskLatencies(400 * time.Millisecond)
+		s.setDiskLatencies(800 * time.Millisecond)
 		startedAt := s.Now()
 		require.Equal(s.t, 2*batchSize, s.runWriteBatch(2*batchSize, 20*time.Second))
 		require.Greater(s.t, s.Now()-startedAt, 2*respTimeout)
@@ -129,13 +168,20 @@ func TestBacklogLimitEndsAfterTimeouts(t *testing.T) {
 	runScript(t, backlogOptions, func(s *scenario) {
 		const batchSize = 200
 		s.SetValueSize(1 << 10)
-		s.setDiskLatencies(400 * time.Millisecond)
+		s.setDiskLatencies(800 * time.Millisecond)
 		for range 4 {
 			s.runWriteBatch(2*batchSize, respTimeout)
 		}
-		call := s.RouteWrite(wire.OperationSet, s.newKey(0), time.Second)
-		s.waitUntil("the write has an outcome", func() bool { return call.Answered })
-		require.Contains(s.t, call.Response.Detail, "the partition is overloaded")
+		// The backlog may have drained, and no limit applies without one.
+		isBatchLimited := func() bool {
+			return slices.ContainsFunc(s.runWrites(batchSize, time.Second), func(call *sim.Call) bool { return call.Response.Detail == wire.OverloadedPartitionDetail })
+		}
+		require.True(s.t, isBatchLimited())
+
+		s.setDiskLatencies(0)
+		s.Run(25 * time.Second)
+		s.setDiskLatencies(800 * time.Millisecond)
+		require.False(s.t, isBatchLimited())
 
 		s.setDiskLatencies(0)
 		s.Run(25 * time.Second)

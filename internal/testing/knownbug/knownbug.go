@@ -1,5 +1,5 @@
 // Package knownbug marks the symptom of an open bug as an expected failure. The mark covers one observation, so every
-// other assertion of the test still applies. The README's known issues list the open bugs by row.
+// other assertion of the test still applies. docs/known-issues.md lists the open bugs by row.
 package knownbug
 
 import "testing"

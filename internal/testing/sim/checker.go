@@ -264,6 +264,7 @@ func (c *Cluster) checkEvent(record *model.Record, event *metastate.Event) {
 		}
 		stored.sample = &LossSample{Source: event.Loss.Source, ReportedCount: int(event.Loss.Last + 1 - event.Loss.First)}
 		c.checker.samples = append(c.checker.samples, stored.sample)
+		c.Coverage["approved range that ends by "+event.Loss.Source]++
 	default:
 		c.Coverage["event "+event.Kind.String()]++
 		return

@@ -27,6 +27,8 @@ type Call struct {
 	Response wire.Response
 	// Extension is nil for a plain request.
 	Extension *history.Extension
+	// Transaction is nil unless the request has one. The history checker does not see such a call.
+	Transaction *TransactionCall
 
 	final              bool
 	sentAt, answeredAt time.Duration
@@ -56,6 +58,10 @@ type clientState struct {
 	// arguments is nil outside WithArguments.
 	arguments   *history.Arguments
 	isCongested bool
+	// transaction is nil outside WithTransaction.
+	transaction *TransactionCall
+	// feedLinks is indexed by connection, less 1.
+	feedLinks []*feedLink
 }
 
 // ListCalls returns every request so far, in order.
@@ -73,7 +79,7 @@ func encodeValue(id uint64, size int) []byte {
 }
 
 func (c *Cluster) newCall(operation wire.Operation, key string) *Call {
-	call := &Call{Operation: operation, Key: key, Partition: model.PartitionForKey([]byte(key), c.Config.Partitions), sentAt: c.now}
+	call := &Call{Operation: operation, Key: key, Partition: c.Config.GetKeyMap().FindPartition([]byte(key)), sentAt: c.now}
 	c.clients.calls = append(c.clients.calls, call)
 	number := uint64(len(c.clients.calls))
 	call.request = wire.Request{Operation: operation, Partition: call.Partition, Key: []byte(key)}
@@ -84,6 +90,7 @@ func (c *Cluster) newCall(operation wire.Operation, key string) *Call {
 		call.Value, call.request.Value = number, encodeValue(number, c.clients.valueSize)
 	}
 	c.addArguments(call)
+	c.addTransaction(call)
 	return call
 }
 
@@ -119,7 +126,7 @@ func (c *Cluster) RouteRequest(operation wire.Operation, key string) *Call {
 		c.RunUntil(clientTimeout, func() bool { return call.Answered })
 		return call
 	}
-	partition := model.PartitionForKey([]byte(key), c.Config.Partitions)
+	partition := c.Config.GetKeyMap().FindPartition([]byte(key))
 	for deadline := c.now + clientTimeout; ; c.Run(retryInterval) {
 		call := c.Request(c.clients.routes[partition].Node, operation, key)
 		status := call.Response.Status
@@ -135,6 +142,22 @@ func (c *Cluster) Put(key string) *Call { return c.RouteRequest(wire.OperationSe
 // Get reads key.
 func (c *Cluster) Get(key string) *Call { return c.RouteRequest(wire.OperationGet, key) }
 
+// ScanPage returns one page of the keys of partition from its server.
+func (c *Cluster) ScanPage(partition model.PartitionID, start string, limit int, valueType model.ValueType) wire.Response {
+	call := &Call{Operation: wire.OperationScan, Partition: partition}
+	call.request = wire.Request{Operation: call.Operation, Partition: partition, Key: []byte(start), Value: []byte{byte(valueType)}, Limit: limit}
+	c.sendAttempt(call, c.Nodes[c.clients.routes[partition].Node].run)
+	c.RunUntil(clientTimeout, func() bool { return call.Answered })
+	return call.Response
+}
+
+// SendExport asks node for one page of partition 0, and does not wait for it.
+func (c *Cluster) SendExport(node *Node, query wire.ExportQuery) *Call {
+	call := &Call{Operation: wire.OperationExport, request: wire.Request{Operation: wire.OperationExport, Value: model.Append(nil, &query)}}
+	c.sendAttempt(call, node.run)
+	return call
+}
+
 func (c *Cluster) answerCall(call *Call, response wire.Response) {
 	call.Answered, call.Response, call.answeredAt, call.inFlight = true, response, c.now+1, nil
 	c.checkDamagedRead(call)
@@ -142,8 +165,12 @@ func (c *Cluster) answerCall(call *Call, response wire.Response) {
 		call.Value = c.decodeValue(call, response.Value)
 	} else if call.IsOK() && call.Extension != nil {
 		c.recordReply(call, &response)
+	} else if call.IsOK() && call.Transaction != nil {
+		call.Transaction.Replies = string(response.Value)
 	}
-	call.Response.Value, call.request.Value = nil, nil
+	if call.Operation.HasKey() {
+		call.Response.Value, call.request.Value = nil, nil
+	}
 	if c.options.Trace != nil && response.Status != wire.StatusWrongNode {
 		c.tracef("operation %d on %s (p%d) value %d: status %d at %d/%d %s",
 			call.Operation, call.Key, call.Partition, call.Value, response.Status, response.Ballot, response.Decree, response.Detail)
@@ -151,7 +178,7 @@ func (c *Cluster) answerCall(call *Call, response wire.Response) {
 			c.tracef("  sent at %v with %v", call.sentAt, call.Extension)
 		}
 	}
-	if call.IsOK() && call.Operation.IsWrite() && response.Verdict == wire.VerdictHolds {
+	if call.IsOK() && call.Operation.IsWrite() && call.hasOwnEntry() {
 		c.checkAcknowledgement(call)
 	}
 }
@@ -171,8 +198,11 @@ func (c *Cluster) listOperations() []history.Operation {
 			receipts[call] = history.Receipt{Partition: entry.partition, Ballot: entry.ballot, Decree: entry.decree}
 		}
 	}
-	operations := make([]history.Operation, len(c.clients.calls))
-	for index, call := range c.clients.calls {
+	operations := make([]history.Operation, 0, len(c.clients.calls))
+	for _, call := range c.clients.calls {
+		if call.Transaction != nil {
+			continue
+		}
 		operation := history.Operation{
 			Key: call.Key, Kind: operationKinds[call.Operation], Final: call.final, Call: int64(call.sentAt), Return: int64(call.answeredAt),
 			Value: GetValueID(call.Value), Extension: call.Extension, Receipt: receipts[call],
@@ -185,7 +215,7 @@ func (c *Cluster) listOperations() []history.Operation {
 		} else if call.Answered {
 			operation.Outcome = history.Unknown
 		}
-		operations[index] = operation
+		operations = append(operations, operation)
 	}
 	return operations
 }
@@ -205,7 +235,7 @@ func (c *Cluster) listStoredReports(partition model.PartitionID) (reports []api.
 func (c *Cluster) verifyHistoryWithReports(listReports func(model.PartitionID) []api.Loss) (*history.Result, error) {
 	read := make(map[string]bool)
 	for _, written := range c.clients.calls {
-		if written.Operation.IsWrite() && !read[written.Key] {
+		if written.Operation.IsWrite() && written.Transaction == nil && !read[written.Key] {
 			read[written.Key] = true
 			call := c.Get(written.Key)
 			call.final = true
@@ -219,7 +249,7 @@ func (c *Cluster) verifyHistoryWithReports(listReports func(model.PartitionID) [
 	if c.Err() != nil {
 		return nil, c.Err()
 	}
-	options := history.Options{PartitionCount: c.Config.Partitions, Clocks: c.wallClocks.worst, ExpiryTolerance: expiryTolerance}
+	options := history.Options{KeyMap: c.Config.GetKeyMap(), Clocks: c.wallClocks.worst, ExpiryTolerance: expiryTolerance}
 	for partition := range model.PartitionID(c.Config.Partitions) {
 		for _, report := range listReports(partition) {
 			options.Losses = append(options.Losses, history.Loss{Partition: partition, Report: report})

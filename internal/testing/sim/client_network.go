@@ -46,8 +46,12 @@ func (c *Cluster) sendAttempt(call *Call, run *nodeRun) {
 
 func (r *nodeRun) IsCongested(uint64) bool { return r.cluster.clients.isCongested }
 
-func (r *nodeRun) SendClient(_ uint64, message wire.Message) {
+func (r *nodeRun) SendClient(connection uint64, message wire.Message) {
 	c := r.cluster
+	if _, isFeed := message.(*wire.FeedResponse); isFeed {
+		c.clients.feedLinks[connection-1].sendResponse(copyMessage(message).(*wire.FeedResponse))
+		return
+	}
 	for _, response := range copyMessage(message).(*wire.ResponseBatch).Responses {
 		sent := c.clients.attempts[response.ID]
 		if sent.isAnswered {
@@ -59,6 +63,9 @@ func (r *nodeRun) SendClient(_ uint64, message wire.Message) {
 			c.monitor.checkResponse(sent, &response)
 		}
 		if sent.call.inFlight == sent && !sent.fate.LosesResponse && !sent.fate.BreaksConnection {
+			if server := r.node.GetReplica(sent.call.Partition); server != nil && sent.call.Transaction != nil {
+				sent.call.Transaction.served = server.GetCommitted()
+			}
 			c.handleResponse(sent.call, response)
 		}
 	}

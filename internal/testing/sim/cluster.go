@@ -27,6 +27,7 @@ type Options struct {
 	ClusterID string
 	// Nodes defaults to 3, and Partitions to 1.
 	Nodes, Partitions int
+	KeyHash           model.KeyHash
 	// Node i is in rack i mod Racks, which defaults to Nodes. Rack i is in zone i mod Zones, unless that is 0.
 	Racks, Zones int
 	// Version, if not 0, is the cluster version of the bootstrap.
@@ -41,10 +42,10 @@ type Options struct {
 	Trace func(line string)
 }
 
-// GetDefaultSettings returns the product's settings, scaled down to small logs and a short isolation timeout, with remote marks.
+// GetDefaultSettings returns the product's settings, scaled down to small logs and a short isolation timeout.
 func GetDefaultSettings() config.Settings {
 	settings := config.DefaultSettings()
-	settings.IsolationTimeout, settings.MarkHolders = 5*time.Second, 3
+	settings.IsolationTimeout = 5 * time.Second
 	settings.LogSize, settings.MemoryTableSize, settings.CacheSize = 512<<10, 64<<10, 256<<10
 	return settings
 }
@@ -79,13 +80,15 @@ type Cluster struct {
 	// monitor is nil except in a random schedule.
 	monitor    *monitor
 	wallClocks wallClockState
+	// oracle is nil except in a schedule with transactions.
+	oracle *transactionOracle
 }
 
 // NewCluster starts a cluster. Its partitions become healthy once it runs.
 func NewCluster(options Options) *Cluster {
 	options.Nodes, options.Partitions = max(options.Nodes, model.ReplicaCount), max(options.Partitions, 1)
 	c := &Cluster{
-		Config:   &config.Cluster{ID: cmp.Or(options.ClusterID, "sim"), Partitions: options.Partitions, Recovery: config.RecoveryAuto, Settings: GetDefaultSettings()},
+		Config:   &config.Cluster{ID: cmp.Or(options.ClusterID, "sim"), Partitions: options.Partitions, KeyHash: options.KeyHash, Recovery: config.RecoveryAuto, Settings: GetDefaultSettings()},
 		Coverage: make(map[string]int), options: options, runs: make(map[model.RunID]*nodeRun),
 		random: rand.New(rand.NewPCG(options.Seed, 0)), logger: slog.New(slog.DiscardHandler),
 	}

@@ -79,7 +79,7 @@ func (s *schedule) approveRepeatedly(former *Node, count int) {
 	s.runDuringFaults(s.drawDuration(100*time.Millisecond, 700*time.Millisecond), func() {
 		for index := range s.keyCount {
 			key := fmt.Sprintf("key%d", index)
-			s.Send(s.clients.routes[model.PartitionForKey([]byte(key), s.Config.Partitions)].Node, wire.OperationGet, key)
+			s.Send(s.clients.routes[s.Config.GetKeyMap().FindPartition([]byte(key))].Node, wire.OperationGet, key)
 		}
 		s.approveLoss(former)
 		if s.hasMissedDeletion(former) && s.random.IntN(2) == 0 {

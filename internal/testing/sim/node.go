@@ -53,9 +53,11 @@ type nodeRun struct {
 	leader *metaLeader
 	// syncing is set while a group commit runs, and syncRequested when another must follow it.
 	syncing, syncRequested bool
-	stalledUntil           time.Duration
-	storeDelay             time.Duration
-	trustsFsync            bool
+	// syncedLSN is the result of the last group commit.
+	syncedLSN    wal.LSN
+	stalledUntil time.Duration
+	storeDelay   time.Duration
+	trustsFsync  bool
 	// peerRuns holds the runs of the peers that the metadata service has announced.
 	peerRuns map[model.NodeID]model.RunID
 	// reportedRevision is the revision in the run's last heartbeat.
@@ -95,7 +97,7 @@ func (n *Node) Start() {
 	run.node, n.ExitErr = node.Start(run, node.Options{
 		ClusterID: c.Config.ID, PartitionCount: c.Config.Partitions, Settings: c.Config.Settings, FS: n.Disk.FS(), Mark: &n.mark,
 		Address: wire.NodeAddress{Node: n.ID, Name: self.Name, Rack: self.Rack}, NewRun: run.id, TrustFsync: n.TrustFsync,
-		Zone: self.Zone, TableBlockSize: tableBlockSize, Logger: c.logger, Archive: run.newArchiveAccess(),
+		Zone: self.Zone, HostName: self.Host, TableBlockSize: tableBlockSize, Logger: c.logger, Archive: run.newArchiveAccess(),
 		TableStepSize:      int64(c.Config.Settings.MemoryTableSize) / 24, // The ratio of the product's defaults.
 		WritesTableFormat1: c.options.WritesTableFormat1,
 	})
@@ -232,26 +234,29 @@ func (r *nodeRun) Go(work, done func()) {
 
 func (r *nodeRun) RunAfter(delay time.Duration, callback func()) { r.runAfter(delay, callback) }
 
+// RequestSync charges a slow disk's latency after the write, and only if there was one. As on a real disk, a record that
+// arrives meanwhile then needs a whole further group commit.
 func (r *nodeRun) RequestSync() {
 	r.syncRequested = r.syncing
 	if r.syncing {
 		return
 	}
 	r.syncing = true
-	var prepared wal.LSN
-	var more bool
-	var err error
-	r.Go(func() {
-		prepared, more, err = r.node.SyncLog()
+	r.runAfter(max(r.stalledUntil-r.cluster.now, 0)+r.cluster.drawLatency(diskLatency), func() {
+		prepared, hasMore, err := r.node.SyncLog()
 		if r.cluster.monitor != nil {
 			r.cluster.monitor.observeSync(r, err)
 		}
-	}, func() {
-		r.syncing = false
-		r.node.HandleSynced(prepared, err)
-		if more || r.syncRequested {
-			r.RequestSync()
+		latency := r.cluster.drawLatency(diskLatency)
+		if prepared != r.syncedLSN || err != nil {
+			r.syncedLSN, latency = prepared, latency+r.machine.slowness.diskLatency
 		}
+		r.runAfter(latency, func() {
+			r.syncing = false
+			if r.node.HandleSynced(prepared, err); hasMore || r.syncRequested {
+				r.RequestSync()
+			}
+		})
 	})
 }
 

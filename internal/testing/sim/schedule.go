@@ -51,6 +51,8 @@ type schedule struct {
 	// badSectors lists the table sectors that have been damaged on any node.
 	badSectors     []badSector
 	blockApprovals []*blockApproval
+	// parcels is empty unless the workload has transactions.
+	parcels []*parcel
 }
 
 // RunSchedule runs the random schedule of seed, and checks safety throughout and liveness at its end.
@@ -103,7 +105,10 @@ func (s *schedule) runWithFaults(runFaults func(), checkEnd func() error) (resul
 
 func newSchedule(seed uint64, trace func(string)) *schedule {
 	// The seed's low digits choose the shape, so consecutive seeds cover every shape.
-	nodeCount, partitionCount := 3+int(seed%3), 1+int(seed/3%3)
+	return newShapedSchedule(seed, trace, 3+int(seed%3), 1+int(seed/3%3))
+}
+
+func newShapedSchedule(seed uint64, trace func(string), nodeCount, partitionCount int) *schedule {
 	var version model.ClusterVersion
 	if seed%11 == 10 {
 		version = model.MaxClusterVersion - 1
@@ -156,13 +161,17 @@ func (s *schedule) sendRequests(count int) {
 		if s.options.Seed/2%2 == 1 {
 			s.sendConditionalRequest()
 		}
+		if len(s.parcels) > 0 {
+			s.sendTransaction()
+			s.sendTransaction()
+		}
 	}
 }
 
 // sendToServers sends a request along its route, and to each other node that believes that it serves the partition, as a
 // client with a stale route does.
 func (s *schedule) sendToServers(operation wire.Operation, key string) {
-	partition := model.PartitionForKey([]byte(key), s.Config.Partitions)
+	partition := s.Config.GetKeyMap().FindPartition([]byte(key))
 	if operation.IsWrite() {
 		s.RouteWrite(operation, key, [...]time.Duration{30 * time.Millisecond, time.Second, clientTimeout, clientTimeout}[s.random.IntN(4)])
 	} else {

@@ -47,7 +47,7 @@ func (s *schedule) startSequence(sequence func(*schedule, writeSet)) {
 func (s *schedule) sendWrites(node *Node, partition model.PartitionID, count, valueSize int) (last *Call) {
 	s.SetValueSize(valueSize)
 	for index := 0; count > 0; {
-		if key := fmt.Sprintf("key%d", index); model.PartitionForKey([]byte(key), s.Config.Partitions) == partition {
+		if key := fmt.Sprintf("key%d", index); s.Config.GetKeyMap().FindPartition([]byte(key)) == partition {
 			last = s.Send(node.ID, wire.OperationSet, key)
 			count--
 		} else {

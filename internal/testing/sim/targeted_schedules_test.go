@@ -2,6 +2,8 @@ package sim
 
 import (
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // TestCompactionSchedules runs a twentieth of -schedules.
@@ -20,4 +22,25 @@ func TestDuplicateSchedules(t *testing.T) {
 // TestRollbackSchedules runs a fifth of -schedules.
 func TestRollbackSchedules(t *testing.T) {
 	runSchedules(t, (*scheduleCount+4)/5, RunRollbackSchedule)
+}
+
+// TestTransactionSchedules runs a fifth of -schedules.
+func TestTransactionSchedules(t *testing.T) {
+	runSchedules(t, (*scheduleCount+4)/5, RunTransactionSchedule)
+}
+
+// TestAbsentWriteSetSchedules runs a hundredth of -schedules.
+func TestAbsentWriteSetSchedules(t *testing.T) {
+	coverage := runSchedules(t, (*scheduleCount+99)/100, RunAbsentWriteSetSchedule)
+	if coverage["schedules"] >= 10 {
+		require.Positive(t, coverage["rule marked_decree"])
+	}
+}
+
+// TestLostWriteSetSchedules runs a twentieth of -schedules.
+func TestLostWriteSetSchedules(t *testing.T) {
+	coverage := runSchedules(t, (*scheduleCount+19)/20, RunLostWriteSetSchedule)
+	if coverage["schedules"] >= 10 {
+		require.Positive(t, coverage["approved range that ends by remote_mark"])
+	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// observedEntry is a set or delete that a node has sent to another, or has committed after a seal.
+// observedEntry is a write that a node has sent to another, or has committed after a seal.
 type observedEntry struct {
 	partition model.PartitionID
 	ballot    model.Ballot
@@ -35,6 +35,9 @@ func (c *Cluster) addObservedEntries(partition model.PartitionID, entries []mode
 		c.clients.observed = make(map[observedEntry]*Call)
 	}
 	for _, entry := range entries {
+		if c.oracle != nil {
+			c.oracle.addEntry(partition, entry)
+		}
 		if entry.Write.Writer != 0 {
 			c.clients.observed[observedEntry{partition, entry.Ballot, entry.Decree}] = c.clients.calls[entry.Write.Sequence-1]
 		}

@@ -1,19 +1,22 @@
-// Package simtest configures the test process of a package of simulations. TestMain calls its functions.
+// Package simtest configures the test process of a package of simulations.
 package simtest
 
 import (
 	"flag"
+	"hash/crc32"
 	"log/slog"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"strconv"
 	"syscall"
+	"testing"
 )
 
 const (
 	lowestPriority       = 19
 	ballastSizePerThread = 16 << 20
+	minFullCoreCount     = 4
 )
 
 // ballast raises the heap size at which a collection starts. It is never touched, so it takes no physical memory.
@@ -42,13 +45,26 @@ func lowerPriority() {
 
 // UseSample sets the flag flagName to sampleValue, unless the command line sets that flag or selects tests with -run.
 func UseSample(flagName, sampleValue string) {
-	flag.Parse()
-	isExplicit := false
-	flag.Visit(func(set *flag.Flag) { isExplicit = isExplicit || set.Name == flagName || set.Name == "test.run" })
-	if isExplicit {
+	if isFlagSet(flagName) || isFlagSet("test.run") {
 		return
 	}
 	if err := flag.Set(flagName, sampleValue); err != nil {
 		panic(err)
 	}
+}
+
+// SkipOnSmallMachine skips two thirds of the tests, selected by name, if there are fewer than minFullCoreCount cores and no -run.
+// All of them would exceed Go's default timeout there.
+func SkipOnSmallMachine(t *testing.T) {
+	if runtime.GOMAXPROCS(0) < minFullCoreCount && !isFlagSet("test.run") && crc32.ChecksumIEEE([]byte(t.Name()))%3 != 0 {
+		t.Skip("not in the sample of a machine with few cores; -run . selects every test")
+	}
+}
+
+func isFlagSet(flagName string) (isSet bool) {
+	if !flag.Parsed() {
+		flag.Parse()
+	}
+	flag.Visit(func(set *flag.Flag) { isSet = isSet || set.Name == flagName })
+	return isSet
 }

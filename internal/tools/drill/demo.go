@@ -44,7 +44,7 @@ type demo struct {
 // RunDemo runs the guided power event, and returns as Run does. The report's times count from the recover command.
 func RunDemo(ctx context.Context, options DemoOptions) (*Report, error) {
 	scenario := newScenario("demo")
-	scenario.Cluster = ClusterSpec{Nodes: 10, Racks: 5, Partitions: 120, Recovery: config.RecoveryManual}
+	scenario.Cluster = ClusterSpec{Nodes: 10, Racks: 5, Partitions: 120, Recovery: config.RecoveryManual, Settings: scenario.Cluster.Settings}
 	scenario.Load.Rate, scenario.Load.KeyCount = 2000, 12_000
 	fmt.Fprintf(options.Output,
 		"== 1. Start a cluster\n\n%d storage nodes in %d racks hold %d partitions, three copies each. Every node is a process.\n"+
@@ -95,7 +95,7 @@ func (d *demo) loadCluster(ctx context.Context) error {
 		"Wrote %d parcels in %.1f s. From now on %d operations a second arrive, whatever fails.\nEach one is recorded with its result.",
 		d.scenario.Load.KeyCount, time.Since(start).Seconds(), d.scenario.Load.Rate)
 	for _, key := range d.session.ListWrittenKeys() {
-		if model.PartitionForKey([]byte(key), d.cluster.Config.Partitions) == d.partition {
+		if d.cluster.Config.GetKeyMap().FindPartition([]byte(key)) == d.partition {
 			d.keys = append(d.keys, key)
 		}
 	}

@@ -63,6 +63,8 @@ type drill struct {
 	selections map[string][]string
 	// stopped lists the processes that the drill has stopped, in that order.
 	stopped []string
+	// disconnected holds the processes that are paused, isolated or without a disk.
+	disconnected []string
 	// lastStopTime is when the drill last stopped a process.
 	lastStopTime time.Time
 	// startTimes holds the last restart of each process.
@@ -169,6 +171,24 @@ func (d *drill) stopCluster() error {
 	return errors.Join(d.cluster.Kill(local.TargetAll), d.cluster.Down())
 }
 
+// openClients sets d.probeClient and d.session. It repeats an attempt that gets no routes, since a busy machine can lose its
+// metadata leader for longer than a client's timeout.
+func (d *drill) openClients(ctx context.Context, history io.Writer) (err error) {
+	for deadline := time.Now().Add(d.scenario.Timeout); ; {
+		if d.probeClient, err = client.Open(ctx, d.cluster.GetClusterFile()); err == nil {
+			d.session, err = load.Open(ctx, d.cluster.GetClusterFile(), load.Options{
+				Workload: d.scenario.Load, Seed: d.options.Seed, Keyspace: "drill", Protocol: d.options.Protocol, History: history,
+			})
+			if err != nil {
+				_ = d.probeClient.Close() // It always returns nil.
+			}
+		}
+		if !errors.Is(err, client.ErrTryAgain) || ctx.Err() != nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
 // runUnderLoad runs script, and completes the report. A failure of script goes into the report.
 func (d *drill) runUnderLoad(ctx context.Context, script func(context.Context, *drill) error) error {
 	historyFile, err := os.Create(filepath.Join(d.directory, historyFileName))
@@ -176,16 +196,10 @@ func (d *drill) runUnderLoad(ctx context.Context, script func(context.Context, *
 		return err
 	}
 	defer historyFile.Close()
-	if d.probeClient, err = client.Open(ctx, d.cluster.GetClusterFile()); err != nil {
+	if err := d.openClients(ctx, historyFile); err != nil {
 		return err
 	}
 	defer d.probeClient.Close()
-	d.session, err = load.Open(ctx, d.cluster.GetClusterFile(), load.Options{
-		Workload: d.scenario.Load, Seed: d.options.Seed, Keyspace: "drill", Protocol: d.options.Protocol, History: historyFile,
-	})
-	if err != nil {
-		return err
-	}
 	defer d.session.Close()
 
 	loadContext, stopLoad := context.WithCancelCause(ctx)

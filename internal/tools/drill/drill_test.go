@@ -4,19 +4,22 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
+	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
 // writerFunc adapts a function to io.Writer.
@@ -41,9 +44,22 @@ func requireCleanedUp(t *testing.T, directory string) {
 func runSmallDrill(ctx context.Context, t *testing.T, scenario *Scenario, executable string, progress io.Writer) (*Report, error) {
 	scenario.Cluster.Nodes, scenario.Cluster.Racks, scenario.Cluster.Partitions = 5, 5, 40
 	scenario.Load.Rate, scenario.Load.KeyCount = 1000, 4000
-	directory := filepath.Join(t.TempDir(), "cluster")
+	return runDrill(ctx, t, scenario, executable, progress)
+}
+
+func runDrill(ctx context.Context, t *testing.T, scenario *Scenario, executable string, progress io.Writer) (*Report, error) {
+	directory, linkDirectory := filepath.Join(t.TempDir(), "cluster"), t.TempDir()
 	defer requireCleanedUp(t, directory)
-	return Run(ctx, scenario, Options{Seed: 1, Directory: directory, Executable: executable, Progress: progress})
+	// Run removes the processes' logs, so each line of its progress creates the missing hard links to them.
+	localtest.PrintLogsOnFailure(t, linkDirectory)
+	linkLogs := writerFunc(func(string) {
+		names, _ := fs.Glob(os.DirFS(directory), "*/log")
+		for _, name := range names {
+			_ = os.Mkdir(filepath.Join(linkDirectory, filepath.Dir(name)), 0o700)
+			_ = os.Link(filepath.Join(directory, name), filepath.Join(linkDirectory, name))
+		}
+	})
+	return Run(ctx, scenario, Options{Seed: 1, Directory: directory, Executable: executable, Progress: io.MultiWriter(progress, linkLogs)})
 }
 
 func parseTestScenario(t *testing.T, text string) *Scenario {
@@ -60,6 +76,9 @@ func TestDrillsOnRealProcesses(t *testing.T) {
 		"demo": testDemo, "unmet expectation": testUnmetExpectation,
 		"destroyed racks with an archive": testDestroyedRacksWithArchive,
 		"unproven partitions":             testUnprovenPartitions, "interrupt": testInterrupt,
+		"large writes on slow disks":   testLargeWritesOnSlowDisks,
+		"destroyed racks with parcels": testDestroyedRacksWithParcels,
+		"approval after a slow start":  testApprovalAfterSlowStart,
 	}
 	for _, name := range ListBuiltIns() {
 		tests[name] = func(t *testing.T, executable string) {
@@ -101,12 +120,18 @@ func TestDrillsOnRealProcesses(t *testing.T) {
 			}
 		}
 	}
-	// The drills mostly wait, so they run at once whatever the number of cores.
-	var group sync.WaitGroup
-	for name, test := range tests {
-		group.Go(func() { t.Run(name, func(t *testing.T) { test(t, executable) }) })
+	// The drills mostly wait, so they run at once. With fewer than four cores, that would starve their processes for tens of seconds.
+	var group errgroup.Group
+	if runtime.GOMAXPROCS(0) < 4 {
+		group.SetLimit(5)
 	}
-	group.Wait()
+	for name, test := range tests {
+		group.Go(func() error {
+			t.Run(name, func(t *testing.T) { test(t, executable) })
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
 }
 
 func testDemo(t *testing.T, executable string) {
@@ -134,6 +159,20 @@ func testDestroyedRacksWithArchive(t *testing.T, executable string) {
 	require.Zero(t, report.Losses.ImpactCounts[triage.ImpactRestartsEmpty.String()])
 }
 
+func testDestroyedRacksWithParcels(t *testing.T, executable string) {
+	scenario, err := LoadScenario("racks-destroyed")
+	require.NoError(t, err)
+	for index := range scenario.Steps {
+		scenario.Steps[index].Sleep /= 3
+	}
+	scenario.Load.ParcelShare = 1
+	report, err := runSmallDrill(t.Context(), t, scenario, executable, t.Output())
+	require.NoError(t, err)
+	require.True(t, report.Passed, report.Failures)
+	require.Greater(t, report.Check.KeyCount, scenario.Load.KeyCount, "the parcels have keys of their own")
+	require.Zero(t, report.Check.UnverifiedKeyCount)
+}
+
 func testUnmetExpectation(t *testing.T, executable string) {
 	// A failover shows some partitions as dead for a moment, but never all 40.
 	scenario := parseTestScenario(t, "steps: [{kill: [r0]}, {expect: {min_dead: 40}}]")
@@ -151,6 +190,24 @@ func testUnprovenPartitions(t *testing.T, executable string) {
 	require.Equal(t, scenario.Load.KeyCount, report.Check.UnverifiedKeyCount)
 	require.Zero(t, report.Recovery.RecoveredShare)
 	require.Nil(t, report.Recovery.Writable)
+}
+
+// The survivors register long after their leases have expired. Until then every report would restart its partition empty.
+func testApprovalAfterSlowStart(t *testing.T, executable string) {
+	scenario := parseTestScenario(t, `
+cluster: {settings: {isolation_timeout: 5s, mark_holders: 0}}
+steps:
+  - fill: {}
+  - limit: {targets: [r0], disk_latency: 50ms}
+  - power_cut: {targets: [nodes]}
+  - wipe: [r1, r2]
+  - sleep: 1s
+  - start: {targets: [stopped]}
+  - approve_losses: {}`)
+	report, err := runSmallDrill(t.Context(), t, scenario, executable, t.Output())
+	require.NoError(t, err)
+	require.True(t, report.Passed, report.Failures)
+	require.Zero(t, report.Losses.ImpactCounts[triage.ImpactRestartsEmpty.String()])
 }
 
 func testInterrupt(t *testing.T, executable string) {

@@ -31,6 +31,18 @@ func (d *drill) applyFault(ctx context.Context, s step) error {
 			return err
 		})
 	}
+	applyCut := func(unresolved targets, action func(names ...string) error) error {
+		return apply(unresolved, func(names ...string) error {
+			d.disconnected = append(d.disconnected, names...)
+			return action(names...)
+		})
+	}
+	applyReconnection := func(unresolved targets, action func(names ...string) error) error {
+		return apply(unresolved, func(names ...string) error {
+			d.disconnected = local.ExcludeNames(d.disconnected, names)
+			return action(names...)
+		})
+	}
 	switch {
 	case s.Start != nil:
 		return apply(s.Start.Targets, func(names ...string) error { return d.startInWaves(ctx, names, s.Start) })
@@ -42,17 +54,17 @@ func (d *drill) applyFault(ctx context.Context, s step) error {
 		cut := fault.PowerCut{Torn: s.PowerCut.Torn, LoseSynced: s.PowerCut.LoseSynced, Seed: d.random.Uint64()}
 		return applyStop(s.PowerCut.Targets, func(names ...string) error { return d.cluster.CutPower(cut, names...) })
 	case s.Pause != nil:
-		return apply(s.Pause, d.cluster.Pause)
+		return applyCut(s.Pause, d.cluster.Pause)
 	case s.Resume != nil:
-		return apply(s.Resume, d.cluster.Resume)
+		return applyReconnection(s.Resume, d.cluster.Resume)
 	case s.Isolate != nil:
 		from, err := d.resolveTargets(ctx, s.Isolate.From)
 		if err != nil {
 			return err
 		}
-		return apply(s.Isolate.Targets, func(names ...string) error { return d.cluster.Isolate(names, from, s.Isolate.OneWay) })
+		return applyCut(s.Isolate.Targets, func(names ...string) error { return d.cluster.Isolate(names, from, s.Isolate.OneWay) })
 	case s.Heal != nil:
-		return apply(s.Heal, d.cluster.Heal)
+		return applyReconnection(s.Heal, d.cluster.Heal)
 	case s.Wipe != nil:
 		return apply(s.Wipe, d.cluster.Wipe)
 	case s.SaveImage != nil:
@@ -66,7 +78,7 @@ func (d *drill) applyFault(ctx context.Context, s step) error {
 	case s.ShiftClock != nil:
 		return apply(s.ShiftClock.Targets, func(names ...string) error { return d.shiftClocks(s.ShiftClock.Offset, names) })
 	case s.DiskFail != nil:
-		return apply(s.DiskFail, d.cluster.FailDisk)
+		return applyCut(s.DiskFail, d.cluster.FailDisk)
 	}
 	limits := local.Limits{
 		BandwidthBytesPerSecond: (*int64)(s.Limit.Bandwidth), DiskLatency: s.Limit.DiskLatency, DiskFreeBytes: (*int64)(s.Limit.DiskFree),

@@ -37,7 +37,7 @@ type lossComparer struct {
 	// origin is the wall time at which the history's clock was 0.
 	origin           time.Time
 	isolationTimeout time.Duration
-	partitionCount   int
+	keyMap           model.KeyMap
 }
 
 // partitionWrites is what the clients know of one partition.
@@ -51,7 +51,7 @@ type partitionWrites struct {
 
 func (c *lossComparer) compareReports(approvals []api.Approval, operations []history.Operation) {
 	c.ImpactCounts = map[string]int{}
-	partitions := groupWrites(operations, c.partitionCount)
+	partitions := groupWrites(operations, c.keyMap)
 	for _, approval := range approvals {
 		loss := approval.Loss
 		c.ReportCount++
@@ -67,17 +67,17 @@ func (c *lossComparer) compareReports(approvals []api.Approval, operations []his
 	}
 }
 
-func groupWrites(operations []history.Operation, partitionCount int) []partitionWrites {
-	partitions := make([]partitionWrites, partitionCount)
+func groupWrites(operations []history.Operation, keyMap model.KeyMap) []partitionWrites {
+	partitions := make([]partitionWrites, keyMap.PartitionCount)
 	for index := range operations {
 		operation := &operations[index]
-		switch writes := &partitions[model.PartitionForKey([]byte(operation.Key), partitionCount)]; {
+		switch writes := &partitions[keyMap.FindPartition([]byte(operation.Key))]; {
 		case operation.Final && operation.Value != history.ValueID{}:
 			if writes.finalValues == nil {
 				writes.finalValues = map[history.ValueID]bool{}
 			}
 			writes.finalValues[operation.Value] = true
-		case operation.Kind == history.Get || operation.Outcome == history.Failed:
+		case !operation.Kind.IsWrite() || operation.Outcome == history.Failed || operation.IsDuplicate():
 		case operation.Receipt.Decree != 0:
 			writes.acknowledged = append(writes.acknowledged, operation)
 		default:
@@ -178,7 +178,7 @@ func (d *drill) compareLosses(operations []history.Operation) {
 	cluster := d.cluster.Config
 	comparer := &lossComparer{
 		origin:           getHistoryOrigin(),
-		isolationTimeout: cluster.Settings.IsolationTimeout, partitionCount: cluster.Partitions,
+		isolationTimeout: cluster.Settings.IsolationTimeout, keyMap: cluster.GetKeyMap(),
 	}
 	comparer.compareReports(d.approvals, operations)
 	d.report.Check.Resend = nil // Nobody sends a drill's writes again.

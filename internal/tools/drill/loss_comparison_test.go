@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 )
 
@@ -44,7 +45,7 @@ func TestLossComparisonRefusesEachWrongReport(t *testing.T) {
 		for decree := range uint64(10) {
 			operations = append(operations, newWrite(1, decree+1))
 		}
-		comparer := lossComparer{origin: origin, isolationTimeout: 30 * time.Second, partitionCount: 1}
+		comparer := lossComparer{origin: origin, isolationTimeout: 30 * time.Second, keyMap: model.KeyMap{PartitionCount: 1}}
 		comparer.compareReports([]api.Approval{{Event: api.Event{Ballot: 2, RecoveryPoint: &api.Point{Decree: 4}, Loss: loss}}}, operations)
 		require.EqualValues(t, 6, comparer.LostCount)
 		if test.expected == "" {

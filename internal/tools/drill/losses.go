@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,6 +41,10 @@ func (d *drill) approveReports(ctx context.Context) error {
 		if err != nil || len(diagnosis.Partitions) == 0 {
 			return err
 		}
+		// A node that registers between the diagnosis and this check changes the tokens of its partitions.
+		if err := d.checkStartedNodes(ctx); err != nil {
+			return err
+		}
 		var group errgroup.Group
 		group.SetLimit(maxParallelApprovals)
 		for _, partition := range diagnosis.Partitions {
@@ -65,6 +70,20 @@ func (d *drill) approveReports(ctx context.Context) error {
 		}
 	}
 	return errors.Join(waitErr, checkSafeKeys(d.approvals[firstIndex:]))
+}
+
+// checkStartedNodes requires that every running node has registered, unless a fault prevents that. An earlier approval would discard its copies.
+func (d *drill) checkStartedNodes(ctx context.Context) error {
+	status, err := d.admin.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	for _, node := range status.Nodes {
+		if !node.Alive && !slices.Contains(d.stopped, node.Name) && !slices.Contains(d.disconnected, node.Name) {
+			return fmt.Errorf("%s is running, and has not registered", node.Name)
+		}
+	}
+	return nil
 }
 
 // checkSafeKeys requires that, of the approvals of one step, none has a lost block whose keys an earlier one called safe. The

@@ -109,7 +109,7 @@ func (d *drill) startProbes(ctx context.Context, m *measurement) {
 			unwritable = append(unwritable, partition.ID)
 		}
 	}
-	m.prober = newProber(d.probeClient, d.cluster.Config.Partitions, unwritable)
+	m.prober = newProber(d.probeClient, d.cluster.Config.GetKeyMap(), unwritable)
 	if d.options.Protocol == load.ProtocolRESP {
 		m.prober.client = d.session
 	}

@@ -15,7 +15,7 @@ import (
 type refusingClient struct{ attemptCounts []int }
 
 func (c refusingClient) Submit(request client.Request, done func(client.Result)) {
-	partition := model.PartitionForKey(request.Key, len(c.attemptCounts))
+	partition := model.KeyMap{PartitionCount: len(c.attemptCounts)}.FindPartition(request.Key)
 	c.attemptCounts[partition]++
 	if c.attemptCounts[partition] <= 2 {
 		done(client.Result{Err: client.ErrUnavailable})
@@ -26,7 +26,7 @@ func (c refusingClient) Submit(request client.Request, done func(client.Result))
 
 func TestProberWritesOnlyToItsPartitionsUntilTheyAcknowledge(t *testing.T) {
 	refusing := refusingClient{make([]int, 48_000)}
-	prober := newProber(refusing, len(refusing.attemptCounts), listPartitionIDs(24_000))
+	prober := newProber(refusing, model.KeyMap{PartitionCount: len(refusing.attemptCounts)}, listPartitionIDs(24_000))
 	require.ErrorContains(t, describeUnwritable(prober.probes), "24000 partitions")
 	prober.probeUntilWritable(t.Context())
 	require.NoError(t, describeUnwritable(prober.probes))
@@ -43,7 +43,7 @@ func TestRecoveryTimesCountFromTheSecondUsableCopy(t *testing.T) {
 		startTimes: map[string]time.Time{"first": getTime(0), "second": getTime(10), "third": getTime(20)},
 		measurement: &measurement{
 			beginTime: begin,
-			prober:    newProber(refusingClient{make([]int, 3)}, 3, listPartitionIDs(3)),
+			prober:    newProber(refusingClient{make([]int, 3)}, model.KeyMap{PartitionCount: 3}, listPartitionIDs(3)),
 			partitions: []api.Partition{
 				{State: stateDead, Replicas: []string{"third", "first", "second"}},
 				{State: stateReadOnly, Replicas: []string{"live"}, Copies: []string{"live", "first", "down"}},

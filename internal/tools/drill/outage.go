@@ -68,7 +68,7 @@ func (d *drill) runOutage(ctx context.Context, s *outageStep) error {
 	}
 	period := &outagePeriod{beginTime: history.GetTime(), bandwidth: float64(s.Bandwidth), partitions: list.Partitions, nodes: status.Nodes}
 	if slices.ContainsFunc(d.scenario.Steps, func(other step) bool { return other.PowerReturn != nil }) {
-		period.backlog = d.session.RetainFailedWrites(len(list.Partitions))
+		period.backlog = d.session.RetainFailedWrites(d.cluster.Config.GetKeyMap())
 	}
 	for _, partition := range list.Partitions {
 		period.survivors = append(period.survivors, local.ExcludeNames(partition.Replicas, names))
@@ -87,15 +87,15 @@ func (d *drill) runOutage(ctx context.Context, s *outageStep) error {
 }
 
 // countWrites takes the size of each partition.
-func (p *outagePeriod) countWrites(operations []history.Operation, sizes []int64) *Outage {
+func (p *outagePeriod) countWrites(operations []history.Operation, keyMap model.KeyMap, sizes []int64) *Outage {
 	result := &Outage{Seconds: time.Duration(p.endTime - p.beginTime).Seconds()}
 	writeCounts := make([]int, len(p.survivors))
 	for index := range operations {
 		write := &operations[index]
-		if write.Kind == history.Get || write.Call < p.beginTime || write.Call >= p.endTime {
+		if !write.Kind.IsWrite() || write.Call < p.beginTime || write.Call >= p.endTime {
 			continue
 		}
-		partition := model.PartitionForKey([]byte(write.Key), len(p.survivors))
+		partition := keyMap.FindPartition([]byte(write.Key))
 		writeCounts[partition]++
 		result.WriteCount++
 		switch {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 )
 
@@ -60,10 +59,10 @@ func (d *drill) countMissedBytes(operations []history.Operation) int64 {
 	m, origin := d.measurement, getHistoryOrigin()
 	for index := range operations {
 		write := &operations[index]
-		if write.Kind != history.Put || write.Outcome != history.OK || write.Return < d.outage.endTime {
+		if write.Kind != history.Put && write.Kind != history.Scan || write.Outcome != history.OK || write.Return < d.outage.endTime {
 			continue
 		}
-		for _, name := range m.partitions[model.PartitionForKey([]byte(write.Key), len(m.partitions))].Replicas {
+		for _, name := range m.partitions[d.cluster.Config.GetKeyMap().FindPartition([]byte(write.Key))].Replicas {
 			endTime, hasStarted := d.startTimes[name]
 			if !hasStarted {
 				endTime = m.beginTime.Add(m.powerReturn.DecideAfter)

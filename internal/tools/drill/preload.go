@@ -68,7 +68,7 @@ func (d *drill) preloadData(ctx context.Context, preload *preloadStep) error {
 	group, ctx := errgroup.WithContext(ctx)
 	// Each writer keeps a fixed number of values in flight.
 	group.SetLimit(max(1, min(maxPreloadWriterCount, defaultPreloadValueSize/workload.ValueSize)))
-	for keys := range generatePreloadKeys(d.preloadedSizes, preload.getValueSize(), session.FormatKey) {
+	for keys := range generatePreloadKeys(d.cluster.Config.GetKeyMap(), d.preloadedSizes, preload.getValueSize(), session.FormatKey) {
 		group.Go(func() error { return session.WriteKeys(ctx, keys, d.scenario.Timeout) })
 		if ctx.Err() != nil {
 			break
@@ -78,7 +78,7 @@ func (d *drill) preloadData(ctx context.Context, preload *preloadStep) error {
 }
 
 // generatePreloadKeys yields batches of keys whose values give each partition its element of sizes.
-func generatePreloadKeys(sizes []int64, valueSize int64, formatKey func(index int) string) iter.Seq[[]string] {
+func generatePreloadKeys(keyMap model.KeyMap, sizes []int64, valueSize int64, formatKey func(index int) string) iter.Seq[[]string] {
 	return func(yield func([]string) bool) {
 		var remainingSize int64
 		for _, size := range sizes {
@@ -88,7 +88,7 @@ func generatePreloadKeys(sizes []int64, valueSize int64, formatKey func(index in
 		filledSizes := make([]int64, len(sizes))
 		for index := 0; remainingSize > 0; index++ {
 			key := formatKey(index)
-			if partition := model.PartitionForKey([]byte(key), len(sizes)); filledSizes[partition] < sizes[partition] {
+			if partition := keyMap.FindPartition([]byte(key)); filledSizes[partition] < sizes[partition] {
 				filledSizes[partition] += valueSize
 				keys, remainingSize = append(keys, key), remainingSize-valueSize
 			}

@@ -68,7 +68,7 @@ func listPartitionIDs(count int) []model.PartitionID {
 	return ids
 }
 
-func newProber(client submitter, partitionCount int, partitions []model.PartitionID) *prober {
+func newProber(client submitter, keyMap model.KeyMap, partitions []model.PartitionID) *prober {
 	created, keyless := &prober{client: client}, map[model.PartitionID]*probe{}
 	for _, partition := range partitions {
 		keyless[partition] = &probe{partition: partition}
@@ -76,7 +76,7 @@ func newProber(client submitter, partitionCount int, partitions []model.Partitio
 	}
 	for number := int64(0); len(keyless) > 0; number++ {
 		key := strconv.AppendInt([]byte("probe:"), number, 10)
-		if found := keyless[model.PartitionForKey(key, partitionCount)]; found != nil {
+		if found := keyless[keyMap.FindPartition(key)]; found != nil {
 			found.key = key
 			delete(keyless, found.partition)
 		}

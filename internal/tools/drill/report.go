@@ -118,9 +118,12 @@ func (d *drill) completeReport(ctx context.Context, historyPath string) error {
 	d.printProgress("checking %d operations", len(file.Operations))
 	report := d.report
 	report.Check = history.Check(file.Operations, history.Options{
-		Clocks: d.worstClocks, Losses: d.listApprovedLosses(), PartitionCount: report.Partitions,
+		Clocks: d.worstClocks, Losses: d.listApprovedLosses(), KeyMap: file.KeyMap,
 	})
 	report.addFailure(report.Check.GetError())
+	if unreadCounts[load.PrefixDamaged] == report.Check.IncompleteParcelCount {
+		delete(unreadCounts, load.PrefixDamaged)
+	}
 	if len(unreadCounts) > 0 {
 		report.addFailure(fmt.Errorf("final reads failed, so their keys are unverified: %v", unreadCounts))
 	}
@@ -132,7 +135,7 @@ func (d *drill) completeReport(ctx context.Context, historyPath string) error {
 		d.compareLosses(file.Operations)
 	}
 	if d.outage != nil {
-		report.Outage = d.outage.countWrites(file.Operations, d.preloadedSizes)
+		report.Outage = d.outage.countWrites(file.Operations, file.KeyMap, d.preloadedSizes)
 	}
 	if d.watch != nil {
 		report.Stalls = d.watch.findLongestStalls(file.Operations)

@@ -113,7 +113,7 @@ func (d *drill) runScrub(ctx context.Context, scrub *scrubStep) error {
 // the status that follows cannot predate the detection of a failure.
 func (d *drill) waitUntilHealthy(ctx context.Context) error {
 	return d.runWithTimeout(ctx, func(ctx context.Context) error {
-		prober := newProber(d.probeClient, d.cluster.Config.Partitions, listPartitionIDs(d.cluster.Config.Partitions))
+		prober := newProber(d.probeClient, d.cluster.Config.GetKeyMap(), listPartitionIDs(d.cluster.Config.Partitions))
 		prober.probeUntilWritable(ctx)
 		if err := describeUnwritable(prober.probes); err != nil {
 			return fmt.Errorf("after %v: %w", d.scenario.Timeout, err)

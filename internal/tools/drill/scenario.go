@@ -1,5 +1,5 @@
 // Package drill runs fault scenarios on a fresh local cluster under load, measures the recovery as
-// clients see it, and checks the history. docs/drills.md describes the scenario format.
+// clients see it, and checks the history. docs/reference/drills.md describes the scenario format.
 package drill
 
 import (
@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/tools/load"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
@@ -45,20 +46,24 @@ type Scenario struct {
 	text []byte
 }
 
-// ClusterSpec describes a scenario's cluster. A zero field has the default of `salvor local up`.
+// ClusterSpec describes a scenario's cluster. A zero field, other than Settings.MarkHolders, has the default of `salvor local up`.
 type ClusterSpec struct {
 	Nodes      int             `yaml:"nodes"`
 	Racks      int             `yaml:"racks"`
 	Zones      int             `yaml:"zones,omitempty"`
+	Hosts      int             `yaml:"hosts,omitempty"`
 	Partitions int             `yaml:"partitions"`
+	KeyHash    *model.KeyHash  `yaml:"key_hash,omitempty"`
 	Metas      int             `yaml:"metas"`
 	Recovery   string          `yaml:"recovery"`
 	Settings   config.Settings `yaml:"settings"`
 }
 
 func (c ClusterSpec) buildOptions() local.Options {
+	c.Settings.MarkHolders = c.Settings.MarkHolders.ToOverride()
 	return local.Options{
 		Nodes: c.Nodes, Racks: c.Racks, Zones: min(c.Zones, cmp.Or(c.Racks, c.Zones)), Partitions: c.Partitions, Metas: c.Metas, Recovery: c.Recovery, Settings: c.Settings,
+		KeyHash: c.KeyHash, Hosts: c.Hosts,
 	}
 }
 
@@ -87,7 +92,8 @@ func LoadScenario(name string) (*Scenario, error) {
 }
 
 func newScenario(name string) *Scenario {
-	return &Scenario{Name: name, Version: scenarioVersion, Load: load.DefaultWorkload(), Timeout: time.Minute}
+	cluster := ClusterSpec{Settings: config.Settings{MarkHolders: model.DefaultHolderCount}}
+	return &Scenario{Name: name, Version: scenarioVersion, Cluster: cluster, Load: load.DefaultWorkload(), Timeout: time.Minute}
 }
 
 func parseScenario(name string, text []byte) (*Scenario, error) {

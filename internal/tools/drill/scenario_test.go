@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
 func TestBuiltInScenariosAreValid(t *testing.T) {
@@ -79,7 +80,7 @@ func planTestChaos(seed uint64) []step {
 }
 
 func TestPrintedChaosPlanIsAnEqualScenario(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		seed := rapid.Uint64().Draw(t, "seed")
 		scenario, err := parseScenario("chaos", []byte(formatSteps(planTestChaos(seed))))
 		require.NoError(t, err)
@@ -98,7 +99,7 @@ func listDataLossTargets(current step) targets {
 }
 
 func TestChaosPlanDestroysOneDiskOfAHealthyCluster(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		steps := planTestChaos(rapid.Uint64().Draw(t, "seed"))
 		damagedMetas := map[string]bool{}
 		for index, current := range steps {

@@ -63,7 +63,7 @@ func (d *drill) beginWatch(ctx context.Context, watched targets) error {
 func (w *stallWatch) findLongestStalls(operations []history.Operation) *Stalls {
 	times := make([][]int64, len(w.partitions))
 	for index := range operations {
-		if write := &operations[index]; write.Receipt.Decree != 0 && write.Return > w.beginTime {
+		if write := &operations[index]; write.Receipt.Decree != 0 && !write.IsDuplicate() && write.Return > w.beginTime {
 			times[write.Receipt.Partition] = append(times[write.Receipt.Partition], write.Return)
 		}
 	}

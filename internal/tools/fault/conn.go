@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"net"
 	"os"
 	"slices"
@@ -43,15 +44,14 @@ func (b *bandwidthLimiter) reserveBytes(byteCount int) (delay time.Duration) {
 	return delay
 }
 
-// waitForTransfer charges byteCount bytes, and waits until the interface has carried them.
-func (b *bandwidthLimiter) waitForTransfer(byteCount int, direction *connDirection) error {
-	delay := b.reserveBytes(byteCount)
+// waitForDelay is waitFor with a duration.
+func (d *connDirection) waitForDelay(delay time.Duration) error {
 	if delay == 0 {
 		return nil
 	}
 	elapsed := make(chan struct{})
 	defer time.AfterFunc(delay, func() { close(elapsed) }).Stop()
-	return direction.waitFor(elapsed)
+	return d.waitFor(elapsed)
 }
 
 // poller reloads a Layer's conditions periodically, but only while writes are stalled.
@@ -168,36 +168,55 @@ func (c *faultConn) Write(data []byte) (int, error) {
 // admitWrite waits until some of byteCount bytes may be sent, and returns how many.
 func (c *faultConn) admitWrite(byteCount int) (int, error) {
 	for {
-		active, err := c.layer.loadConditions()
-		switch {
-		case err != nil:
+		active := c.layer.active.Load()
+		admittedCount, delay, err := c.ReserveWrite(byteCount)
+		if err != nil || admittedCount > 0 || byteCount == 0 {
+			return admittedCount, cmp.Or(err, c.writing.waitForDelay(delay))
+		}
+		if err := c.layer.waitForNewConditions(active, &c.writing); err != nil {
 			return 0, err
-		case c.peer != "" && slices.Contains(active.BlockedPeers, c.peer):
-			if err := c.layer.waitForNewConditions(active, &c.writing); err != nil {
-				return 0, err
-			}
-		case active.send == nil:
-			return byteCount, nil
-		default:
-			byteCount = min(byteCount, active.send.packetBytes)
-			return byteCount, active.send.waitForTransfer(byteCount, &c.writing)
 		}
 	}
 }
 
-func (c *faultConn) Read(buffer []byte) (int, error) {
-	if limiter := c.layer.active.Load().receive; limiter != nil {
-		buffer = buffer[:min(len(buffer), limiter.packetBytes)]
+// ReserveWrite, LimitRead and ChargeRead implement transport.Shaper.
+func (c *faultConn) ReserveWrite(byteCount int) (admittedCount int, delay time.Duration, err error) {
+	switch active, err := c.layer.loadConditions(); {
+	case err != nil:
+		return 0, 0, err
+	case c.peer != "" && slices.Contains(active.BlockedPeers, c.peer):
+		return 0, healPollInterval, nil
+	case active.send == nil:
+		return byteCount, 0, nil
+	default:
+		byteCount = min(byteCount, active.send.packetBytes)
+		return byteCount, active.send.reserveBytes(byteCount), nil
 	}
-	byteCount, err := c.Conn.Read(buffer)
+}
+
+func (c *faultConn) LimitRead(byteCount int) int {
+	if limiter := c.layer.active.Load().receive; limiter != nil {
+		return min(byteCount, limiter.packetBytes)
+	}
+	return byteCount
+}
+
+func (c *faultConn) ChargeRead(byteCount int) (delay time.Duration, err error) {
+	active, err := c.layer.loadConditions()
+	if err == nil && active.receive != nil {
+		delay = active.receive.reserveBytes(byteCount)
+	}
+	return delay, err
+}
+
+func (c *faultConn) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer[:c.LimitRead(len(buffer))])
 	if err != nil {
 		return byteCount, err
 	}
-	active, err := c.layer.loadConditions()
-	if err == nil && active.receive != nil {
-		// The bytes are already read, so an interruption only ends the wait. The next Read reports it.
-		_ = active.receive.waitForTransfer(byteCount, &c.reading)
-	}
+	delay, err := c.ChargeRead(byteCount)
+	// The bytes are already read, so an interruption only ends the wait. The next Read reports it.
+	_ = c.reading.waitForDelay(delay)
 	return byteCount, err
 }
 

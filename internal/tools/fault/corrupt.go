@@ -93,7 +93,7 @@ func damageChosenSector(fileSystem vfs.FS, sector Sector, corruption Corruption)
 	if err != nil {
 		return err
 	}
-	if sector.Offset%vfs.SectorSize != 0 || vfs.IsZero(content) {
+	if sector.Offset%vfs.SectorSize != 0 || !holdsData(content) {
 		return fmt.Errorf("offset %d of %s does not start a sector that holds data", sector.Offset, sector.File)
 	}
 	return files.damageSector(sector, content, corruption, rand.New(rand.NewPCG(corruption.Seed, 0)))
@@ -113,7 +113,7 @@ func (r rawFiles) corruptSectors(corruption Corruption) ([]Sector, error) {
 	var damaged []Sector
 	for sector := range table.shuffleSectors(random) {
 		content, err := r.readSector(sector)
-		if err == nil && !vfs.IsZero(content) {
+		if err == nil && holdsData(content) {
 			if err = r.damageSector(sector, content, corruption, random); err == nil {
 				damaged = append(damaged, sector)
 			}
@@ -194,7 +194,7 @@ func (r rawFiles) chooseOtherContent(sector Sector, content []byte, random *rand
 				return nil, err
 			}
 			clear(replacement[copy(replacement, other):])
-			if !vfs.IsZero(replacement) && !bytes.Equal(replacement, content) {
+			if holdsData(other) && !vfs.IsZero(replacement) && !bytes.Equal(replacement, content) {
 				return replacement, nil
 			}
 		}

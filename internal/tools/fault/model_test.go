@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
 // modelState keeps a volatile and a durable copy of everything. Contents are immutable.
@@ -244,7 +245,7 @@ func runPowerCutMachine(t *rapid.T, newDisk func(now func() time.Duration) diskU
 }
 
 func TestPowerCutMatchesModelInMemory(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		runPowerCutMachine(t, func(now func() time.Duration) diskUnderTest { return NewDisk(now) })
 	})
 }
@@ -278,7 +279,7 @@ func (d *osDisk) CutPower(cut PowerCut) error {
 
 func TestPowerCutMatchesModelOnOS(t *testing.T) {
 	t.Parallel()
-	rapid.Check(t, func(r *rapid.T) {
+	propertytest.Check(t, func(r *rapid.T) {
 		runPowerCutMachine(r, func(now func() time.Duration) diskUnderTest {
 			directory := t.TempDir()
 			osDevice, err := openOSDevice(directory, t.TempDir())

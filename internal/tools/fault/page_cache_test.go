@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
 // The tests in test/kernel compare the page cache model with Linux.
@@ -50,7 +51,7 @@ func (c *referenceCache) getFlushedDevice() []byte {
 }
 
 func TestFailedSyncsMatchTheReferenceCache(t *testing.T) {
-	rapid.Check(t, func(r *rapid.T) {
+	propertytest.Check(t, func(r *rapid.T) {
 		disk, reference := newFrozenDisk(), referenceCache{dirtyPages: map[int]bool{}}
 		file := createDurable(t, disk.FS(), "a", nil)
 		offsets := rapid.Map(rapid.IntRange(0, 8), func(half int) int { return half * vfs.SectorSize / 2 })

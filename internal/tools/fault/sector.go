@@ -37,7 +37,10 @@ func getRawFiles(fileSystem vfs.FS) rawFiles {
 	return rawFiles{fileSystem: fileSystem, root: "."}
 }
 
-// ListSectors returns every sector that holds data (a byte other than zero), sorted by file and offset.
+// holdsData reports whether the content of a sector is neither zeros nor a blank.
+func holdsData(content []byte) bool { return !vfs.IsZero(content) && !vfs.IsBlank(content) }
+
+// ListSectors returns every sector that holds data, sorted by file and offset.
 func ListSectors(fileSystem vfs.FS) ([]Sector, error) {
 	files := getRawFiles(fileSystem)
 	table, err := files.buildSectorTable(".")
@@ -51,7 +54,7 @@ func ListSectors(fileSystem vfs.FS) ([]Sector, error) {
 		if err != nil {
 			return nil, err
 		}
-		if !vfs.IsZero(content) {
+		if holdsData(content) {
 			sectors = append(sectors, sector)
 		}
 	}

@@ -15,11 +15,13 @@ import (
 
 // Options configures Check.
 type Options struct {
-	// Losses lists the reports whose losses are tolerated. It requires PartitionCount.
-	Losses         []Loss
-	PartitionCount int
+	// Losses lists the reports whose losses are tolerated. It requires KeyMap.
+	Losses []Loss
+	KeyMap model.KeyMap
 	// ReplayCounts has, by key, the number of lost writes that a replay has applied. Only that brings a lost write back.
 	ReplayCounts map[string]int
+	// ReplayedDecrees has, by key, the lost transactions that a replay has put back. The final reads must have them.
+	ReplayedDecrees map[string]map[model.Decree]bool
 	// Timeout makes the keys whose check has not begun by then inconclusive. With 0 there is no timeout,
 	// and the result depends only on the arguments.
 	Timeout time.Duration
@@ -44,7 +46,7 @@ func Check(operations []Operation, options Options) *Result {
 			continue
 		}
 		operationsByKey[operation.Key] = append(operationsByKey[operation.Key], operation)
-		if operation.Kind == Put {
+		if operation.Kind == Put || operation.Kind == Scan {
 			writers[operation.Value.Writer] = true
 		}
 		if operation.isAcknowledgedWrite() {
@@ -58,16 +60,18 @@ func Check(operations []Operation, options Options) *Result {
 	keyResults := make([]keyResult, len(keys))
 	runOnWorkers(len(keys), func(index int) {
 		check := keyCheck{key: keys[index], operations: operationsByKey[keys[index]], writers: writers, replayCount: options.ReplayCounts[keys[index]]}
+		check.replayedDecrees = options.ReplayedDecrees[check.key]
 		if options.Timeout != 0 && time.Now().After(deadline) {
 			keyResults[index].finding = newFinding(CheckTimeout, check.operations[0])
 			return
 		}
 		if len(losses) > 0 {
-			check.losses = losses[model.PartitionForKey([]byte(check.key), options.PartitionCount)]
+			check.losses = losses[options.KeyMap.FindPartition([]byte(check.key))]
 		}
+		last := check.operations[len(check.operations)-1] // checkKey may remove every operation.
 		result := check.checkKey(keyModel{options.Clocks, cmp.Or(options.ExpiryTolerance, defaultExpiryTolerance)})
 		if options.RequiresFinalReads && result.isUnverified && result.finding == nil {
-			result.finding = newFinding(NoFinalRead, check.operations[len(check.operations)-1])
+			result.finding = newFinding(NoFinalRead, last)
 		}
 		keyResults[index] = result
 	})
@@ -108,7 +112,7 @@ func runOnWorkers(count int, task func(index int)) {
 func findDuplicateReceipts(operations []Operation, losses map[model.PartitionID]partitionLosses) []*Finding {
 	writesByPartition := map[model.PartitionID][]*Operation{}
 	for index := range operations {
-		if write := &operations[index]; write.isAcknowledgedWrite() && write.hasReceipt() {
+		if write := &operations[index]; write.isAcknowledgedWrite() && write.hasReceipt() && !write.IsDuplicate() {
 			writesByPartition[write.Receipt.Partition] = append(writesByPartition[write.Receipt.Partition], write)
 		}
 	}

@@ -1,20 +1,25 @@
 package history
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
 
 // keyCheck holds one key's writes, successful gets and failed final reads.
 type keyCheck struct {
-	key         string
-	operations  []*Operation
-	losses      partitionLosses
-	replayCount int
+	key             string
+	operations      []*Operation
+	losses          partitionLosses
+	replayCount     int
+	replayedDecrees map[model.Decree]bool
 	// writers holds the Writer of every put in the history.
 	writers map[uint64]bool
 }
 
 type keyResult struct {
 	finding                            *Finding
-	isUnverified                       bool
+	isUnverified, isIncomplete         bool
 	lostWriteCount, toleratedLossCount int
 	resend                             *Operation
 }
@@ -22,6 +27,10 @@ type keyResult struct {
 // checkKey checks a key with conditions or expiries twice: reduced to plain operations, and then under model, unless a
 // reported loss may have changed it.
 func (c *keyCheck) checkKey(model keyModel) keyResult {
+	isPlain := func(operation *Operation) bool { return !operation.Kind.IsTransaction() }
+	if !slices.ContainsFunc(c.operations, isPlain) {
+		return c.checkParcel()
+	}
 	extended := c.operations
 	if !slices.ContainsFunc(extended, func(operation *Operation) bool { return operation.Extension != nil }) {
 		return c.checkPlainOperations()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
 const testKey = "parcel:1"
@@ -104,7 +105,7 @@ func TestCheckFindsEachViolation(t *testing.T) {
 }
 
 func TestOnlyAHigherBallotReusesAContradictedDecree(t *testing.T) {
-	options := Options{PartitionCount: 1, Losses: []Loss{{Report: api.Loss{FirstDecree: 7, LastDecree: 7, LastBallot: 1}}}}
+	options := Options{KeyMap: model.KeyMap{PartitionCount: 1}, Losses: []Loss{{Report: api.Loss{FirstDecree: 7, LastDecree: 7, LastBallot: 1}}}}
 	for name, test := range map[string]struct {
 		first, second Receipt
 		expectedCount int
@@ -148,6 +149,13 @@ func TestCheckCountsKeysWithoutFinalRead(t *testing.T) {
 	}, Options{})
 	require.Equal(t, VerdictPassed, result.Verdict)
 	require.Equal(t, 3, result.UnverifiedKeyCount)
+}
+
+func TestKeyWithOnlyRefusedOperationsIsReadAgain(t *testing.T) {
+	operations := []Operation{setOutcome(newPut(1, 0, 1), Failed), setOutcome(newFinalGet(0, 2), Failed)}
+	require.Equal(t, VerdictInconclusive, Check(operations, Options{RequiresFinalReads: true}).Verdict)
+	require.Equal(t, []string{operations[0].Key}, ListWrittenKeys([]*File{{Operations: operations}}))
+	require.Equal(t, VerdictPassed, Check(append(operations, newFinalGet(0, 4)), Options{RequiresFinalReads: true}).Verdict)
 }
 
 func TestTimeoutIsInconclusive(t *testing.T) {
@@ -205,7 +213,7 @@ func checkWithPlainPorcupine(operations []Operation) bool {
 
 func TestReducedCheckAgreesWithPlainPorcupine(t *testing.T) {
 	verdictCounts := map[bool]int{}
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		for range 300 {
 			operations := simulateRegister(random, 2+random.IntN(16), 1+random.Int64N(2), 1+random.Int64N(16))

@@ -10,6 +10,8 @@
 //	{"return":2,"outcome":"ok","time":6000,"value":"9f3c07d2a1b84e65.1"}
 //	{"call":3,"op":"put","key":"hold:1","time":6100,"arguments":{"if":"absent","get":true,"ttl":2000000000}}
 //	{"return":3,"outcome":"ok","time":6200,"reply":{"condition_failed":true,"previous":"51d07c9e.8"}}
+//	{"call":5,"op":"scan","key":"parcel:{7}","time":6300,"value":"9f3c07d2a1b84e65.4"}
+//	{"return":5,"outcome":"ok","time":6400,"parcel":{"count":1,"length":1},"receipt":[3,1000001,43]}
 //	{"crc32":987654321}
 //
 // The first line holds the format version. A call record reaches the file before its request is sent, so

@@ -9,12 +9,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
 // encodeHistory sets the value of each put in operations to the one that the file implies.
 func encodeHistory(t require.TestingT, operations []Operation) string {
 	var output bytes.Buffer
-	writer, err := NewWriter(&output, "test", 4)
+	writer, err := NewWriter(&output, "test", model.KeyMap{Hash: model.KeyHashSlot, PartitionCount: 4})
 	require.NoError(t, err)
 	buffer := writer.NewBuffer()
 	for index := range operations {
@@ -36,7 +39,7 @@ func decodeHistory(t require.TestingT, text string) *File {
 }
 
 func TestFileRoundTripsBinaryKeysAndLineEnds(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		key := string(rapid.SliceOf(rapid.Byte()).Draw(t, "key"))
 		operations := []Operation{
 			setKey(setDecree(newPut(1, 0, 1), 5), key), setOutcome(newPut(2, 2, 3), Failed), setOutcome(newDelete(4, 5), NoReply),
@@ -75,7 +78,7 @@ func TestReadFileRefusesInvalidInput(t *testing.T) {
 		"line 6: invalid char": valid + "garbage\n",
 		"no pending call":      valid + `{"return":1,"outcome":"ok","time":12}`,
 		"before its call":      valid + `{"call":2,"op":"get","time":5}` + "\n" + `{"return":2,"outcome":"ok","time":4}`,
-		`op is "scan"`:         valid + `{"call":2,"op":"scan","time":5}`,
+		`op is "swap"`:         valid + `{"call":2,"op":"swap","time":5}`,
 		"longer than":          valid + strings.Repeat("x", maxLineSize+1),
 	} {
 		_, err := ReadFile(strings.NewReader(text))
@@ -120,7 +123,7 @@ func FuzzReadFile(f *testing.F) {
 }
 
 func BenchmarkRecordOperation(b *testing.B) {
-	writer, err := NewWriter(io.Discard, "test", 4)
+	writer, err := NewWriter(io.Discard, "test", model.KeyMap{Hash: model.KeyHashSlot, PartitionCount: 4})
 	require.NoError(b, err)
 	buffer, operation := writer.NewBuffer(), setDecree(setKey(newPut(1, 0, 0), "parcel:9f3c07d2:123456"), 123456)
 	for number := uint64(1); b.Loop(); number++ {

@@ -24,7 +24,7 @@ func TestLostBlockExcusesNoLaterWrite(t *testing.T) {
 		"write without a receipt lost": {VerdictFailed, []Operation{before, other, after, newFinalGet(0, 50)}},
 		"later write absent in a read": {VerdictFailed, []Operation{before, other, after, newGet(0, 30, 31)}},
 	} {
-		require.Equal(t, test.expected, Check(test.operations, Options{PartitionCount: 1, Losses: []Loss{{Report: report}}}).Verdict, name)
+		require.Equal(t, test.expected, Check(test.operations, Options{KeyMap: model.KeyMap{PartitionCount: 1}, Losses: []Loss{{Report: report}}}).Verdict, name)
 	}
 }
 

@@ -74,7 +74,7 @@ func indexLosses(operations []Operation, losses []Loss, lineage *api.Lineage) ma
 	}
 	for operationIndex := range operations {
 		write := &operations[operationIndex]
-		if !write.hasReceipt() || write.isUndetermined() {
+		if !write.hasReceipt() || write.isUndetermined() || write.IsDuplicate() {
 			continue
 		}
 		for _, bounds := range index[write.Receipt.Partition] {

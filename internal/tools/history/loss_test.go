@@ -57,7 +57,7 @@ func TestLossReportToleratesExactlyItsLosses(t *testing.T) {
 		"key outside the block":   {otherBlock, []Operation{before, newFinalGet(0, 50)}, LostWrite, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			result := Check(test.operations, Options{PartitionCount: 1, Losses: []Loss{{Report: test.report}}})
+			result := Check(test.operations, Options{KeyMap: model.KeyMap{PartitionCount: 1}, Losses: []Loss{{Report: test.report}}})
 			if test.expectedKind == "" {
 				require.NoError(t, result.GetError())
 			} else {
@@ -75,7 +75,7 @@ func TestLossReportToleratesExactlyItsLosses(t *testing.T) {
 func TestLossReportOfAnotherPartitionToleratesNothing(t *testing.T) {
 	operations := []Operation{setDecree(newPut(1, 0, 1), 10), newFinalGet(0, 2)}
 	losses := []Loss{{Partition: 1, Report: api.Loss{FirstDecree: 1, LastDecree: 20}}}
-	require.Equal(t, 1, Check(operations, Options{PartitionCount: 1, Losses: losses}).LostWriteCount)
+	require.Equal(t, 1, Check(operations, Options{KeyMap: model.KeyMap{PartitionCount: 1}, Losses: losses}).LostWriteCount)
 }
 
 func setReceipt(write Operation, ballot model.Ballot, decree model.Decree) Operation {
@@ -106,7 +106,7 @@ func TestSavedReportToleratesAnUnlistedBallotOnlyOfAnOmittedBranch(t *testing.T)
 		"no lineage, decree of the report": {nil, 500, 15, 0},
 	} {
 		operations := []Operation{setReceipt(newPut(3, 30, 31), test.ballot, test.decree), newFinalGet(0, 50)}
-		result := Check(operations, Options{PartitionCount: 1, Losses: []Loss{{Report: report}}, Lineage: test.lineage})
+		result := Check(operations, Options{KeyMap: model.KeyMap{PartitionCount: 1}, Losses: []Loss{{Report: report}}, Lineage: test.lineage})
 		require.Equal(t, test.expectedLostCount, result.LostWriteCount, name)
 	}
 }
@@ -133,7 +133,7 @@ func FuzzParseLossReport(f *testing.F) {
 	f.Fuzz(func(t *testing.T, document []byte) {
 		if losses, err := ParseLossReport(document); err == nil {
 			operations := []Operation{setDecree(newPut(1, 0, 1), 1), newFinalGet(1, 2)}
-			require.NoError(t, Check(operations, Options{PartitionCount: 1, Losses: losses}).GetError())
+			require.NoError(t, Check(operations, Options{KeyMap: model.KeyMap{PartitionCount: 1}, Losses: losses}).GetError())
 		}
 	})
 }
@@ -143,15 +143,15 @@ func TestUnansweredDeleteMayBeLostByTheSecondOfTwoReports(t *testing.T) {
 		setOutcome(newDelete(1, 2), NoReply), setDecree(newPut(2, 5, 6), 6), setDecree(newPut(1, 10, 11), 7), newGet(0, 20, 21), newFinalGet(1, 50),
 	}
 	losses := []Loss{{Report: api.Loss{FirstDecree: 1, LastDecree: 5}}, {Report: api.Loss{FirstDecree: 8, LastDecree: 9}}}
-	require.ErrorContains(t, Check(operations, Options{PartitionCount: 1, Losses: losses[:1]}).GetError(), NotLinearizable)
-	require.NoError(t, Check(operations, Options{PartitionCount: 1, Losses: losses}).GetError())
+	require.ErrorContains(t, Check(operations, Options{KeyMap: model.KeyMap{PartitionCount: 1}, Losses: losses[:1]}).GetError(), NotLinearizable)
+	require.NoError(t, Check(operations, Options{KeyMap: model.KeyMap{PartitionCount: 1}, Losses: losses}).GetError())
 }
 
 func TestOneLossReportLosesAValueOnlyOnce(t *testing.T) {
 	operations := []Operation{
 		setDecree(newPut(1, 10, 11), 9), setDecree(newPut(2, 20, 21), 10), newGet(1, 30, 31), newGet(2, 32, 33), newFinalGet(1, 50),
 	}
-	options := Options{PartitionCount: 1, Losses: []Loss{{Report: api.Loss{FirstDecree: 10, LastDecree: 20}}}, ReplayCounts: map[string]int{testKey: 1}}
+	options := Options{KeyMap: model.KeyMap{PartitionCount: 1}, Losses: []Loss{{Report: api.Loss{FirstDecree: 10, LastDecree: 20}}}, ReplayCounts: map[string]int{testKey: 1}}
 	require.ErrorContains(t, Check(operations, options).GetError(), NotLinearizable)
 	options.Losses = append(options.Losses, options.Losses[0], Loss{Report: api.Loss{FirstDecree: 2, LastDecree: 5}})
 	require.ErrorContains(t, Check(operations, options).GetError(), NotLinearizable, "a repeated or earlier report loses no replay")
@@ -162,7 +162,7 @@ func TestOneLossReportLosesAValueOnlyOnce(t *testing.T) {
 func TestOnlyAReplayBringsALostWriteBack(t *testing.T) {
 	kept, lostPut, lostDelete := setDecree(newPut(1, 10, 11), 9), setDecree(newPut(2, 20, 21), 10), setDecree(newDelete(20, 21), 10)
 	laterDelete := setDecree(newDelete(40, 41), 21)
-	options := Options{PartitionCount: 1, Losses: []Loss{{Report: api.Loss{FirstDecree: 10, LastDecree: 20}}}}
+	options := Options{KeyMap: model.KeyMap{PartitionCount: 1}, Losses: []Loss{{Report: api.Loss{FirstDecree: 10, LastDecree: 20}}}}
 	replayed := options
 	replayed.ReplayCounts = map[string]int{testKey: 1}
 	for name, operations := range map[string][]Operation{

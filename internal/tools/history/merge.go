@@ -17,9 +17,9 @@ func MergeFiles(files []*File, clockSkew time.Duration) ([]Operation, error) {
 	writers := map[uint64]bool{}
 	operationCount := 0
 	for _, file := range files {
-		if first := files[0]; file.Cluster != first.Cluster || file.PartitionCount != first.PartitionCount {
-			return nil, fmt.Errorf("histories are from different clusters: %q with %d partitions and %q with %d",
-				first.Cluster, first.PartitionCount, file.Cluster, file.PartitionCount)
+		if first := files[0]; file.Cluster != first.Cluster || file.KeyMap != first.KeyMap {
+			return nil, fmt.Errorf("histories are from different clusters: %q with %s, and %q with %s",
+				first.Cluster, first.KeyMap, file.Cluster, file.KeyMap)
 		}
 		if writers[file.writer] {
 			return nil, fmt.Errorf("the history of writer %x is given twice", file.writer)
@@ -63,12 +63,12 @@ func findKeysWithSeveralClocks(files []*File) map[string]bool {
 	return sharedKeys
 }
 
-// ListWrittenKeys returns the sorted keys that have an acknowledged or unknown write.
+// ListWrittenKeys returns the sorted keys that have an acknowledged or unknown write, or a failed final read.
 func ListWrittenKeys(files []*File) []string {
 	keys := map[string]bool{}
 	for _, file := range files {
 		for index := range file.Operations {
-			if write := &file.Operations[index]; write.Kind.IsWrite() && write.Outcome != Failed {
+			if write := &file.Operations[index]; write.Kind.IsWrite() && write.Outcome != Failed || write.Final && write.Outcome != OK {
 				keys[write.Key] = true
 			}
 		}

@@ -22,12 +22,18 @@ const (
 	// Expire sets or removes the expiry of a key that exists. It and GetTTL have an Extension.
 	Expire
 	GetTTL
+	// Scan appends the event Value to a parcel, makes it the status, and counts it. Increment adds 1 to a counter. Each is one
+	// transaction whose idempotency ID is Value, and may be sent several times.
+	Scan
+	Increment
+	GetParcel
+	GetCounter
 )
 
-var kindNames = []string{"", "get", "put", "delete", "expire", "ttl"}
+var kindNames = []string{"", "get", "put", "delete", "expire", "ttl", "scan", "increment", "get_parcel", "get_counter"}
 
 // IsWrite reports whether an operation of the kind can change its key.
-func (k Kind) IsWrite() bool { return k != Get && k != GetTTL }
+func (k Kind) IsWrite() bool { return k != Get && k != GetTTL && k < GetParcel }
 
 // String returns the kind's name in a history file.
 func (k Kind) String() string { return kindNames[k] }
@@ -123,13 +129,18 @@ type Operation struct {
 	Receipt Receipt
 	// Extension is nil for a plain get, put or delete.
 	Extension *Extension
+	// Parcel is set for a successful operation whose Kind is a transaction, and for one that has failed with DAMAGED.
+	Parcel *ParcelReply
 }
 
 // String describes the operation, without its key.
 func (o *Operation) String() string {
 	text := o.Kind.String()
-	if o.Kind == Get || o.Kind == Put {
+	if o.Kind == Get || o.Kind == Put || o.Kind == Scan || o.Kind == Increment {
 		text += " " + o.Value.String()
+	}
+	if o.Parcel != nil {
+		text += " " + o.Parcel.String()
 	}
 	if o.Extension != nil {
 		text += " " + o.Extension.String()

@@ -16,6 +16,7 @@ import (
 	"sync"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
 const (
@@ -29,8 +30,8 @@ var byteOrderMark = []byte("\xef\xbb\xbf")
 
 // File is the content of one history file.
 type File struct {
-	Cluster        string
-	PartitionCount int
+	Cluster string
+	KeyMap  model.KeyMap
 	// Operations is in the order of the call records, with the times of the file's own clock.
 	Operations []Operation
 
@@ -42,18 +43,19 @@ type File struct {
 
 // record is a call, return or checksum line.
 type record struct {
-	Call      uint64     `json:"call"`
-	Return    uint64     `json:"return"`
-	Checksum  *uint32    `json:"crc32"`
-	Kind      string     `json:"op"`
-	Key       api.Text   `json:"key"`
-	Final     bool       `json:"final"`
-	Outcome   string     `json:"outcome"`
-	Time      *int64     `json:"time"`
-	Value     ValueID    `json:"value"`
-	Receipt   [3]uint64  `json:"receipt"`
-	Arguments *Arguments `json:"arguments"`
-	Reply     Reply      `json:"reply"`
+	Call      uint64       `json:"call"`
+	Return    uint64       `json:"return"`
+	Checksum  *uint32      `json:"crc32"`
+	Kind      string       `json:"op"`
+	Key       api.Text     `json:"key"`
+	Final     bool         `json:"final"`
+	Outcome   string       `json:"outcome"`
+	Time      *int64       `json:"time"`
+	Value     ValueID      `json:"value"`
+	Receipt   [3]uint64    `json:"receipt"`
+	Arguments *Arguments   `json:"arguments"`
+	Reply     Reply        `json:"reply"`
+	Parcel    *ParcelReply `json:"parcel"`
 }
 
 type line struct {
@@ -137,7 +139,8 @@ func parseHeader(text []byte) (*File, error) {
 		return nil, fmt.Errorf("header's partition count %d is out of range", h.Partitions)
 	}
 	return &File{
-		Cluster: h.Cluster, PartitionCount: h.Partitions, version: h.Version, writer: writer, clock: h.Clock, wallOffset: h.WallOffset,
+		Cluster: h.Cluster, KeyMap: model.KeyMap{Hash: h.KeyHash, PartitionCount: h.Partitions},
+		version: h.Version, writer: writer, clock: h.Clock, wallOffset: h.WallOffset,
 	}, nil
 }
 
@@ -186,7 +189,7 @@ func (p *parser) applyLine(current *line) error {
 func (p *parser) applyCall(r *record) error {
 	kind := slices.Index(kindNames, r.Kind)
 	if kind < int(Get) {
-		return fmt.Errorf("op is %q, expected get, put, delete, expire or ttl", r.Kind)
+		return fmt.Errorf("op is %q, expected one of %v", r.Kind, kindNames[Get:])
 	}
 	if _, exists := p.pendingIndexes[r.Call]; exists {
 		return fmt.Errorf("call %d is recorded twice", r.Call)
@@ -195,7 +198,12 @@ func (p *parser) applyCall(r *record) error {
 	if operation.Kind == Put {
 		operation.Value = ValueID{Writer: p.file.writer, Sequence: r.Call}
 	}
-	if r.Arguments != nil && operation.Kind != Get || operation.Kind > Delete {
+	if readKind := GetReadKind(operation.Key); operation.Kind.IsTransaction() {
+		if isCounter := operation.Kind == Increment || operation.Kind == GetCounter; readKind == Get || isCounter != (readKind == GetCounter) {
+			return fmt.Errorf("op %s has the key %q, which is of another type", r.Kind, operation.Key)
+		}
+		operation.Value = r.Value
+	} else if r.Arguments != nil && operation.Kind != Get || operation.Kind > Delete {
 		operation.Extension = &Extension{Arguments: *cmp.Or(r.Arguments, &Arguments{})}
 		if err := operation.Extension.validate(); err != nil {
 			return err
@@ -227,7 +235,11 @@ func (p *parser) applyReturn(r *record) error {
 	if operation.isAcknowledgedWrite() {
 		operation.Receipt = NewReceipt(r.Receipt[0], r.Receipt[1], r.Receipt[2])
 	}
-	if operation.Kind == Get {
+	if operation.Kind.IsTransaction() {
+		if operation.Parcel = r.Parcel; r.Parcel == nil && operation.Outcome == OK {
+			return fmt.Errorf(`return %d has no "parcel"`, r.Return)
+		}
+	} else if operation.Kind == Get {
 		operation.Value = r.Value
 	} else if operation.Extension != nil && operation.Outcome == OK {
 		operation.Extension.Reply = r.Reply

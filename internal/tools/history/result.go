@@ -27,6 +27,14 @@ const (
 	DuplicateReceipt = "duplicate_receipt"
 	// LateWrite is a write that ended UNKNOWN, and took effect over a write that was called after that reply.
 	LateWrite = "late_write"
+	// DuplicateEvent is an event that a parcel has twice.
+	DuplicateEvent = "duplicate_event"
+	// MisplacedEvent is an event at another index than its reply or an earlier read has shown, or before an older one.
+	MisplacedEvent = "misplaced_event"
+	// HalfTransaction is a parcel whose status or count disagrees with its events.
+	HalfTransaction = "half_transaction"
+	// CounterOutOfBounds is a value that the increments of its counter cannot explain.
+	CounterOutOfBounds = "counter_out_of_bounds"
 	// NotLinearizable is any other result that no order of the key's operations explains, such as a stale read.
 	NotLinearizable = "not_linearizable"
 )
@@ -96,6 +104,8 @@ type Result struct {
 	// UnverifiedKeyCount counts the keys with an acknowledged write that no final read follows, and
 	// those whose last final read failed.
 	UnverifiedKeyCount int `json:"unverified_keys"`
+	// IncompleteParcelCount counts the parcels that answer DAMAGED, and of which a report has announced a lost block or entry.
+	IncompleteParcelCount int `json:"incomplete_parcels,omitempty"`
 	// LostWriteCount counts the lost acknowledged writes that no loss report covers.
 	LostWriteCount int `json:"lost_writes"`
 	// ToleratedLossCount counts the lost acknowledged writes that a loss report covers.
@@ -138,6 +148,9 @@ func (r *Result) addKeyResult(key *keyResult) {
 	r.ToleratedLossCount += key.toleratedLossCount
 	if key.isUnverified {
 		r.UnverifiedKeyCount++
+	}
+	if key.isIncomplete {
+		r.IncompleteParcelCount++
 	}
 	if key.finding != nil {
 		r.addFinding(key.finding)

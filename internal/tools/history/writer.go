@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
 // formatVersion 1 had the one name "unknown" for Unknown and NoReply, and 2 had no Extension.
@@ -17,12 +19,13 @@ const formatVersion = 3
 
 // header is the first line of a history file.
 type header struct {
-	Version    int    `json:"salvor_history"`
-	Writer     string `json:"writer"`
-	Cluster    string `json:"cluster"`
-	Partitions int    `json:"partitions"`
-	Clock      string `json:"clock"`
-	WallOffset int64  `json:"wall_offset"`
+	Version    int           `json:"salvor_history"`
+	Writer     string        `json:"writer"`
+	Cluster    string        `json:"cluster"`
+	Partitions int           `json:"partitions"`
+	KeyHash    model.KeyHash `json:"key_hash,omitempty"`
+	Clock      string        `json:"clock"`
+	WallOffset int64         `json:"wall_offset"`
 }
 
 // Writer writes one history file. It is safe for concurrent use.
@@ -36,7 +39,7 @@ type Writer struct {
 }
 
 // NewWriter writes the header of a history with a new random writer ID. Output must not be buffered.
-func NewWriter(output io.Writer, clusterID string, partitionCount int) (*Writer, error) {
+func NewWriter(output io.Writer, clusterID string, keyMap model.KeyMap) (*Writer, error) {
 	clock, wallOffset, err := describeClock()
 	if err != nil {
 		return nil, err
@@ -44,7 +47,7 @@ func NewWriter(output io.Writer, clusterID string, partitionCount int) (*Writer,
 	id := 1 + rand.Uint64N(math.MaxUint64-1)
 	err = json.NewEncoder(output).Encode(header{
 		Version: formatVersion, Writer: strconv.FormatUint(id, 16), Cluster: clusterID,
-		Partitions: partitionCount, Clock: clock, WallOffset: wallOffset,
+		Partitions: keyMap.PartitionCount, KeyHash: keyMap.Hash, Clock: clock, WallOffset: wallOffset,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("write history header: %w", err)
@@ -89,6 +92,9 @@ func (b *Buffer) AddCall(number uint64, operation *Operation) {
 	lines = append(append(lines, `,"op":"`...), operation.Kind.String()...)
 	lines = appendKey(append(lines, `","key":`...), operation)
 	lines = strconv.AppendInt(append(lines, `,"time":`...), operation.Call, 10)
+	if operation.Kind.IsTransaction() && operation.Kind.IsWrite() {
+		lines = append(operation.Value.appendText(append(lines, `,"value":"`...)), '"')
+	}
 	if operation.Final {
 		lines = append(lines, `,"final":true`...)
 	}
@@ -110,6 +116,9 @@ func (b *Buffer) AddReturn(number uint64, operation *Operation) {
 	}
 	if operation.Extension != nil {
 		lines = appendJSON(append(lines, `,"reply":`...), operation.Extension.Reply)
+	}
+	if operation.Parcel != nil {
+		lines = appendJSON(append(lines, `,"parcel":`...), operation.Parcel)
 	}
 	if operation.hasReceipt() {
 		lines = strconv.AppendUint(append(lines, `,"receipt":[`...), uint64(operation.Receipt.Partition), 10)

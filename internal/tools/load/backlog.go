@@ -16,9 +16,10 @@ import (
 
 const resendInterval = time.Millisecond
 
-// Backlog holds the workload's puts and deletes that were not acknowledged. Each resend is a new operation of the history.
+// Backlog holds the workload's puts, deletes and transactions that were not acknowledged. Each resend is a new operation of the history.
 type Backlog struct {
 	session *Session
+	keyMap  model.KeyMap
 
 	mutex sync.Mutex
 	// queues is indexed by partition, so that an unwritable partition delays no other.
@@ -38,17 +39,27 @@ type resendQueue struct {
 type retainedWrite struct {
 	key  string
 	kind history.Kind
+	// value is the idempotency ID of a transaction.
+	value history.ValueID
+}
+
+func newRetainedWrite(current *call) retainedWrite {
+	return retainedWrite{current.Key, current.Kind, current.Value}
+}
+
+func (w retainedWrite) newOperation() history.Operation {
+	return history.Operation{Key: w.key, Kind: w.kind, Value: w.value}
 }
 
 // RetainFailedWrites makes Run add its failed writes to the result, until Resend returns.
-func (s *Session) RetainFailedWrites(partitionCount int) *Backlog {
-	backlog := &Backlog{session: s, queues: make([]resendQueue, partitionCount)}
+func (s *Session) RetainFailedWrites(keyMap model.KeyMap) *Backlog {
+	backlog := &Backlog{session: s, keyMap: keyMap, queues: make([]resendQueue, keyMap.PartitionCount)}
 	s.backlog.Store(backlog)
 	return backlog
 }
 
 func (b *Backlog) getQueue(key string) *resendQueue {
-	return &b.queues[model.PartitionForKey([]byte(key), len(b.queues))]
+	return &b.queues[b.keyMap.FindPartition([]byte(key))]
 }
 
 // retainIfFailed accepts a nil receiver.
@@ -59,7 +70,7 @@ func (b *Backlog) retainIfFailed(current *call) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	queue := b.getQueue(current.Key)
-	queue.writes = append(queue.writes, retainedWrite{current.Key, current.Kind})
+	queue.writes = append(queue.writes, newRetainedWrite(current))
 	b.remainingCount++
 }
 
@@ -72,7 +83,7 @@ func (b *Backlog) handleResendResult(current *call) {
 		b.remainingCount--
 		return
 	}
-	queue.writes = append(queue.writes, retainedWrite{current.Key, current.Kind})
+	queue.writes = append(queue.writes, newRetainedWrite(current))
 	if errors.Is(current.err, client.ErrUnavailable) || errors.Is(current.err, client.ErrReadOnly) {
 		queue.retryTime = current.Return + int64(retryInterval)
 	}
@@ -91,7 +102,7 @@ func (b *Backlog) takeWrites(count int, now int64) (calls []call) {
 		if queue.retryTime != 0 {
 			queue.retryTime = now + int64(retryInterval)
 		}
-		calls = append(calls, call{Operation: history.Operation{Key: queue.writes[0].key, Kind: queue.writes[0].kind}})
+		calls = append(calls, call{Operation: queue.writes[0].newOperation()})
 		queue.writes, skippedCount = queue.writes[1:], 0
 	}
 	return calls

@@ -24,7 +24,7 @@ func TestBacklogResendsEachFailedWriteUntilItIsAcknowledged(t *testing.T) {
 		return execute()
 	}
 	session := newTestSession(t, "", store)
-	backlog := session.RetainFailedWrites(1)
+	backlog := session.RetainFailedWrites(model.KeyMap{PartitionCount: 1})
 	refusedCount := session.runAndReadBack(t).Total.Errors["TRYAGAIN"]
 	require.Positive(t, refusedCount)
 	require.Equal(t, refusedCount, backlog.CountRemaining())
@@ -41,8 +41,8 @@ func TestBacklogResendsEachFailedWriteUntilItIsAcknowledged(t *testing.T) {
 
 func TestUnwritablePartitionGetsOneResendInEachInterval(t *testing.T) {
 	const deadKey, liveKey = "a", "d"
-	require.NotEqual(t, model.PartitionForKey([]byte(deadKey), 2), model.PartitionForKey([]byte(liveKey), 2))
-	backlog := (&Session{}).RetainFailedWrites(2)
+	require.NotEqual(t, model.KeyMap{PartitionCount: 2}.FindPartition([]byte(deadKey)), model.KeyMap{PartitionCount: 2}.FindPartition([]byte(liveKey)))
+	backlog := (&Session{}).RetainFailedWrites(model.KeyMap{PartitionCount: 2})
 	newRefusal := func(key string) *call {
 		return &call{Operation: history.Operation{Key: key, Kind: history.Put}, err: client.ErrUnavailable}
 	}

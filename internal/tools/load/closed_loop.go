@@ -83,7 +83,9 @@ func (s *sender) sendToKeys(ctx context.Context, template history.Operation, key
 		calls := make([]call, len(batch))
 		for index, key := range batch {
 			calls[index].Operation = template
-			calls[index].Key = key
+			if calls[index].Key = key; !template.Kind.IsWrite() {
+				calls[index].Kind = history.GetReadKind(key)
+			}
 		}
 		if err := s.sendBatch(calls); err != nil {
 			return nil, err

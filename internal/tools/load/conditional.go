@@ -41,6 +41,10 @@ func newConditionalKeys(workload Workload, prefix string) []conditionalKey {
 
 // drawOperation sets the Key, the Kind and the Extension of current.
 func (s *Session) drawOperation(picker picker, current *call) {
+	if s.parcels != nil && picker.random.Float64() < s.workload.ParcelShare {
+		s.drawParcelOperation(picker, current)
+		return
+	}
 	if len(s.conditionalKeys) > 0 && picker.random.Float64() < s.workload.ConditionalShare {
 		key := &s.conditionalKeys[picker.random.IntN(len(s.conditionalKeys))]
 		expected := history.ValueID{Writer: s.writerID, Sequence: cmp.Or(key.sequence.Load(), math.MaxInt64)}

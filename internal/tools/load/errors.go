@@ -11,10 +11,11 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 )
 
-// Prefixes under which errors are counted, besides those of errorClasses.
+// Prefixes under which errors are counted. errorClasses has further ones.
 const (
 	// PrefixCorrupt is a get whose value failed verification.
 	PrefixCorrupt = "CORRUPT"
+	PrefixDamaged = "DAMAGED"
 	// prefixTimeout is an operation that failed after the whole timeout.
 	prefixTimeout = "TIMEOUT"
 	// prefixUnsent is an operation that the generator did not send, because it was a whole timeout late.
@@ -23,6 +24,9 @@ const (
 
 // errWrongPassword is a RESP connection's refused handshake, which precedes its commands.
 var errWrongPassword = errors.New("the node refused the password")
+
+// errAborted is the EXEC of a transaction of which the node has refused a command.
+var errAborted = errors.New("the node refused a command of the transaction")
 
 // errNoReply is a RESP command that the client gave up on, or whose connection broke.
 var errNoReply = errors.New("no valid reply")
@@ -41,8 +45,9 @@ var errorClasses = []errorClass{
 	{client.ErrUnavailable, "UNAVAILABLE", history.Failed},
 	{client.ErrReadOnly, "READONLY", history.Failed},
 	{client.ErrTryAgain, "TRYAGAIN", history.Failed},
-	{client.ErrDamaged, "DAMAGED", history.Failed},
+	{client.ErrDamaged, PrefixDamaged, history.Failed},
 	{client.ErrInvalid, "ERR", history.Failed},
+	{errAborted, "EXECABORT", history.Failed},
 	{errWrongPassword, "WRONGPASS", history.Failed},
 }
 

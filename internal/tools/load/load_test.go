@@ -9,6 +9,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,11 +20,13 @@ import (
 	"github.com/pinecrest-freight/salvor/client"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 )
 
 // memoryStore is a linearizable store with one partition.
 type memoryStore struct {
+	store  // It has no transactions.
 	mutex  sync.Mutex
 	values map[string][]byte
 	decree uint64
@@ -206,7 +209,12 @@ func serveRESP(t *testing.T, memory *memoryStore) string {
 	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
+	var infoCount atomic.Int32
 	handleCommand := func(connection redcon.Conn, command redcon.Command) {
+		if bytes.EqualFold(command.Args[0], []byte("INFO")) { // The node learns the key hash after the first request.
+			connection.WriteBulkString("# Salvor\r\nkey_hash:" + []string{"unknown", "slot"}[min(infoCount.Add(1)-1, 1)] + "\r\n")
+			return
+		}
 		operation, exists := map[string]client.Operation{
 			"GET": client.OperationGet, "PUT": client.OperationSet, "DEL": client.OperationDelete,
 		}[strings.ToUpper(string(command.Args[0]))]
@@ -256,6 +264,14 @@ func TestRESPStoreNamesARefusedPassword(t *testing.T) {
 	require.Equal(t, map[string]int{"WRONGPASS": 2}, errorCounts)
 }
 
+func TestRESPStoreWaitsUntilANodeKnowsTheKeyHash(t *testing.T) {
+	opened := newRESPStore([]string{serveRESP(t, newMemoryStore())}, nil, "")
+	defer opened.Close()
+	hash, err := opened.fetchKeyHash(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, "slot", hash.String())
+}
+
 func TestPickerFollowsTheWorkload(t *testing.T) {
 	workload := DefaultWorkload()
 	workload.HotShare = 0.1
@@ -274,7 +290,7 @@ func TestPickerFollowsTheWorkload(t *testing.T) {
 }
 
 func TestValueDetectsAnyChange(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		id := history.ValueID{Writer: rapid.Uint64Min(1).Draw(t, "writer"), Sequence: rapid.Uint64Max(1<<60).Draw(t, "sequence")}
 		value := encodeValue(nil, id, rapid.IntRange(64, 4096).Draw(t, "size"))
 		require.Equal(t, id, decodeValue(value))
@@ -294,7 +310,7 @@ func FuzzDecodeValue(f *testing.F) {
 }
 
 // discardStore acknowledges every request at once.
-type discardStore struct{}
+type discardStore struct{ store }
 
 func (discardStore) Close() error { return nil }
 

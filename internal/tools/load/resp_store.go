@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -16,6 +17,9 @@ import (
 	"github.com/redis/go-redis/v9/maintnotifications"
 
 	"github.com/pinecrest-freight/salvor/client"
+	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 )
 
 const (
@@ -23,6 +27,8 @@ const (
 	respWorkerCount   = 128
 	respPipelineDepth = 256
 	respQueueLength   = 1 << 17
+	respInfoTimeout   = 2 * time.Second
+	keyHashTimeout    = 30 * time.Second
 )
 
 // disableRedisLog silences a log line for each failed dial. The failures are counted as errors.
@@ -36,11 +42,10 @@ type respStore struct {
 }
 
 type respCall struct {
-	// request lacks its Key and its Value, which arguments holds.
-	request   client.Request
-	arguments []any
-	deadline  time.Time
-	done      func(client.Result)
+	commands [][]any
+	deadline time.Time
+	// done receives the last command, or the reason why none was sent.
+	done func(last *redis.Cmd, err error)
 }
 
 func newRESPStore(addresses []string, tlsConfig *tls.Config, password string) *respStore {
@@ -59,14 +64,44 @@ func newRESPStore(addresses []string, tlsConfig *tls.Config, password string) *r
 	return s
 }
 
+// fetchKeyHash asks one node after another, and again while one has yet to learn the hash. A release that reports none has model.KeyHashCRC32.
+func (s *respStore) fetchKeyHash(ctx context.Context) (_ model.KeyHash, err error) {
+	for deadline, isPending := time.Now().Add(keyHashTimeout), true; isPending && time.Now().Before(deadline); {
+		isPending = false
+		for _, node := range s.nodes {
+			nodeCtx, cancel := context.WithTimeout(ctx, respInfoTimeout)
+			info := node.InfoMap(nodeCtx, "salvor")
+			cancel()
+			name := cmp.Or(info.Item("Salvor", "key_hash"), model.KeyHashCRC32.String())
+			hash, parseErr := model.ParseKeyHash(name)
+			if err = cmp.Or(info.Err(), parseErr); err == nil {
+				return hash, nil
+			}
+			isPending = isPending || name == api.KeyHashUnknown
+		}
+		isPending = isPending && sleep.ForDuration(ctx, retryInterval) == nil
+	}
+	return 0, fmt.Errorf("no node reports the key hash, which a history records: %w", err)
+}
+
 // Submit requires a request with a Timeout.
 func (s *respStore) Submit(request client.Request, done func(client.Result)) {
 	arguments := encodeRequest(&request)
 	request.Key, request.Value = nil, nil
+	s.queueCall([][]any{arguments}, request.Timeout, func(last *redis.Cmd, err error) {
+		if err != nil {
+			done(client.Result{Err: err})
+		} else {
+			done(convertReply(&request, last))
+		}
+	})
+}
+
+func (s *respStore) queueCall(commands [][]any, timeout time.Duration, done func(*redis.Cmd, error)) {
 	select {
-	case s.queue <- respCall{request, arguments, time.Now().Add(request.Timeout), done}:
+	case s.queue <- respCall{commands, time.Now().Add(timeout), done}:
 	default:
-		done(client.Result{Err: fmt.Errorf("%w: %d requests are queued", client.ErrTryAgain, respQueueLength)})
+		done(nil, fmt.Errorf("%w: %d requests are queued", client.ErrTryAgain, respQueueLength))
 	}
 }
 
@@ -95,7 +130,7 @@ func (s *respStore) runWorker() {
 			nodeIndex = (nodeIndex + 1) % len(s.nodes)
 		}
 		for _, call := range calls {
-			call.done(client.Result{Err: fmt.Errorf("%w: no node accepts connections", client.ErrTryAgain)})
+			call.done(nil, fmt.Errorf("%w: no node accepts connections", client.ErrTryAgain))
 		}
 	}
 }
@@ -121,7 +156,7 @@ func sendPipeline(node *redis.Client, calls []respCall) (unsent []respCall, isCo
 	calls = slices.DeleteFunc(calls, func(call respCall) bool {
 		hasExpired := time.Now().After(call.deadline)
 		if hasExpired {
-			call.done(client.Result{Err: fmt.Errorf("%w: the request timed out in the queue", client.ErrTryAgain)})
+			call.done(nil, fmt.Errorf("%w: the request timed out in the queue", client.ErrTryAgain))
 		}
 		return hasExpired
 	})
@@ -133,14 +168,16 @@ func sendPipeline(node *redis.Client, calls []respCall) (unsent []respCall, isCo
 	pipeline := node.Pipeline()
 	commands := make([]*redis.Cmd, len(calls))
 	for index, call := range calls {
-		commands[index] = pipeline.Do(ctx, call.arguments...)
+		for _, arguments := range call.commands {
+			commands[index] = pipeline.Do(ctx, arguments...)
+		}
 	}
 	_, err := pipeline.Exec(ctx)
 	if networkErr, ok := errors.AsType[*net.OpError](err); ok && networkErr.Op == "dial" {
 		return calls, false
 	}
 	for index, call := range calls {
-		call.done(convertReply(&call.request, commands[index]))
+		call.done(commands[index], nil)
 	}
 	return nil, err == nil || errors.As(err, new(redis.Error))
 }

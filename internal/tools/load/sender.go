@@ -17,7 +17,7 @@ type call struct {
 	// scheduledTime is on the clock of history.GetTime.
 	scheduledTime int64
 	err           error
-	// conditionalKey is nil for a parcel.
+	// conditionalKey is nil for any other key.
 	conditionalKey *conditionalKey
 }
 
@@ -62,6 +62,13 @@ func (s *sender) sendBatch(calls []call) error {
 	s.pending.Add(len(calls))
 	for index := range calls {
 		current := &calls[index]
+		if current.Kind.IsTransaction() {
+			s.store.SubmitTransaction(s.session.newTransaction(&current.Operation), func(result client.TransactionResult) {
+				current.recordTransaction(&result)
+				s.completeCall(current, client.Result{Receipt: result.Receipt, Err: result.Err})
+			})
+			continue
+		}
 		s.key = append(s.key[:0], current.Key...)
 		request := client.Request{Operation: operations[current.Kind], Key: s.key, Timeout: s.session.workload.Timeout}
 		if current.Kind == history.Put {

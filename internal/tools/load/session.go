@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/pinecrest-freight/salvor/client"
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 )
@@ -63,7 +64,9 @@ type Session struct {
 	// writtenKeys has one bit for each key index that was sent a write.
 	writtenKeys     []atomic.Uint64
 	conditionalKeys []conditionalKey
-	statistics      *statistics
+	// parcels is nil without a ParcelShare.
+	parcels    *parcels
+	statistics *statistics
 	// backlog is nil unless failed writes are retained.
 	backlog atomic.Pointer[Backlog]
 }
@@ -85,6 +88,11 @@ func Open(ctx context.Context, clusterFile string, options Options) (*Session, e
 		}
 		stores = append(stores, opened)
 	}
+	if options.History != nil || options.Workload.ParcelShare > 0 {
+		if cluster.KeyHash, err = fetchKeyHash(ctx, stores[0]); err != nil {
+			return nil, errors.Join(err, closeStores(stores))
+		}
+	}
 	session, err := newSession(stores, cluster, options)
 	if err != nil {
 		return nil, errors.Join(err, closeStores(stores))
@@ -93,15 +101,22 @@ func Open(ctx context.Context, clusterFile string, options Options) (*Session, e
 }
 
 func newSession(stores []store, cluster *config.Cluster, options Options) (*Session, error) {
+	keyspace := cmp.Or(options.Keyspace, fmt.Sprintf("%012x", rand.Uint64N(1<<48)))
 	session := &Session{
 		workload: options.Workload, seed: options.Seed, stores: stores, writerID: rand.Uint64() | 1,
-		keyPrefix:   "parcel:" + cmp.Or(options.Keyspace, fmt.Sprintf("%012x", rand.Uint64N(1<<48))) + ":",
+		keyPrefix:   "parcel:" + keyspace + ":",
 		writtenKeys: make([]atomic.Uint64, (options.Workload.KeyCount+63)/64),
 		statistics:  newStatistics(len(stores)),
 	}
+	if options.Workload.ParcelShare > 0 {
+		if cluster.Partitions > 1 && cluster.GetKeyMap().Hash == model.KeyHashCRC32 {
+			return nil, fmt.Errorf("a parcel share needs hash tags, which have no effect under the cluster's key hash %v", model.KeyHashCRC32)
+		}
+		session.parcels = &parcels{keyspace, make([]atomic.Uint32, options.Workload.KeyCount)}
+	}
 	session.conditionalKeys = newConditionalKeys(options.Workload, session.keyPrefix)
 	if options.History != nil {
-		writer, err := history.NewWriter(options.History, cluster.ID, cluster.Partitions)
+		writer, err := history.NewWriter(options.History, cluster.ID, cluster.GetKeyMap())
 		if err != nil {
 			return nil, err
 		}
@@ -141,7 +156,7 @@ func (s *Session) ListWrittenKeys() []string {
 	for index := range s.conditionalKeys {
 		keys = append(keys, s.conditionalKeys[index].name)
 	}
-	return keys
+	return append(keys, s.parcels.listKeys()...)
 }
 
 // Submit sends one request through the session's protocol, outside its workload and history.

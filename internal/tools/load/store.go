@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/pinecrest-freight/salvor/client"
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 )
@@ -20,6 +21,7 @@ const (
 // store has the contract of client.Client.
 type store interface {
 	Submit(request client.Request, done func(client.Result))
+	SubmitTransaction(transaction client.Transaction, done func(client.TransactionResult))
 	Close() error
 }
 
@@ -39,4 +41,12 @@ func openStore(ctx context.Context, protocol, clusterFile, credentialFile string
 		return newRESPStore(addresses, tlsConfig, password), nil
 	}
 	return nil, fmt.Errorf("protocol is %q, expected %s or %s", protocol, ProtocolGo, ProtocolRESP)
+}
+
+// fetchKeyHash returns the stored key hash of the cluster behind a result of openStore.
+func fetchKeyHash(ctx context.Context, opened store) (model.KeyHash, error) {
+	if direct, isDirect := opened.(*client.Client); isDirect {
+		return model.ParseKeyHash(direct.KeyHash())
+	}
+	return opened.(*respStore).fetchKeyHash(ctx)
 }

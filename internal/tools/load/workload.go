@@ -25,6 +25,8 @@ const (
 	maxKeyCount       = 1 << 30
 	maxKeyspaceLength = 256
 	maxBurstFactor    = 1000
+	// maxEventSize lets one transaction read a whole parcel.
+	maxEventSize = model.MaxTransactionReadSize / scansPerParcel / 2
 )
 
 // zipfOffset is v in P(rank) ~ (v + rank)^-skew. At the default skew, the busiest key of a million gets 2%.
@@ -46,6 +48,9 @@ type Workload struct {
 	// ConditionalShare is the share of operations that exercise conditions and expiry, on keys of their own. The other
 	// shares apply to the rest.
 	ConditionalShare float64 `yaml:"conditional_share"`
+	// ParcelShare is the share of operations that are transactions on parcels and counters, which have keys of their own. ReadShare
+	// and the sizes apply to them too.
+	ParcelShare float64 `yaml:"parcel_share"`
 	// LargeShare is the share of puts whose value has LargeValueSize bytes instead.
 	LargeShare     float64 `yaml:"large_share"`
 	LargeValueSize int     `yaml:"large_value_size"`
@@ -73,6 +78,9 @@ func (w Workload) Validate() error {
 	check(w.Skew == 0 || w.Skew > 1 && w.Skew <= 10, "skew is %v, expected 0, or above 1 and at most 10", w.Skew)
 	check(w.HotShare >= 0 && w.HotShare <= 1, "hot share is %v, expected 0 to 1", w.HotShare)
 	check(w.ConditionalShare >= 0 && w.ConditionalShare <= 1, "conditional share is %v, expected 0 to 1", w.ConditionalShare)
+	check(w.ParcelShare >= 0 && w.ParcelShare <= 1, "parcel share is %v, expected 0 to 1", w.ParcelShare)
+	check(w.ParcelShare == 0 || w.ValueSize <= maxEventSize && (w.LargeShare == 0 || w.LargeValueSize <= maxEventSize),
+		"value size is %d and large value size is %d, expected at most %d with a parcel share", w.ValueSize, w.LargeValueSize, maxEventSize)
 	check(w.ReadShare >= 0 && w.DeleteShare >= 0 && w.ReadShare+w.DeleteShare <= 1,
 		"read share is %v and delete share is %v, expected each at least 0 and their sum at most 1", w.ReadShare, w.DeleteShare)
 	check(w.ValueSize >= valueHeaderSize && w.ValueSize <= model.MaxValueSize,
@@ -113,12 +121,13 @@ type picker struct {
 	workload Workload
 	random   *rand.Rand
 	// zipf is nil for uniform keys.
-	zipf *rand.Zipf
+	zipf         *rand.Zipf
+	recentWrites []retainedWrite
 }
 
 func newPicker(workload Workload, seed, stream uint64) picker {
 	random := rand.New(rand.NewPCG(seed, stream))
-	return picker{workload, random, rand.NewZipf(random, workload.Skew, zipfOffset, uint64(workload.KeyCount-1))}
+	return picker{workload, random, rand.NewZipf(random, workload.Skew, zipfOffset, uint64(workload.KeyCount-1)), make([]retainedWrite, recentWriteCount)}
 }
 
 func (p picker) pickKeyIndex() int {

@@ -21,11 +21,12 @@ func createTestCluster(t *testing.T, options Options) *Cluster {
 }
 
 func TestResolveTargets(t *testing.T) {
-	cluster := createTestCluster(t, Options{Nodes: 5, Racks: 2, Metas: 1})
+	cluster := createTestCluster(t, Options{Nodes: 5, Racks: 2, Hosts: 4, Metas: 1})
 	for _, test := range []struct{ targets, expected []string }{
 		{[]string{"all"}, []string{"m0", "n0", "n1", "n2", "n3", "n4"}},
 		{[]string{"r1", "metas", "n3"}, []string{"m0", "n1", "n3"}},
 		{[]string{"n2", "nodes"}, []string{"n0", "n1", "n2", "n3", "n4"}},
+		{[]string{"h0"}, []string{"n0", "n4"}},
 		{nil, nil},
 	} {
 		names, err := cluster.ResolveTargets(test.targets...)

@@ -27,7 +27,9 @@ const (
 
 // TestMain lets the test binary run as a fake server, or as a launcher that is killed.
 func TestMain(m *testing.M) {
-	roles := map[string]func() error{"node": runFakeServer, "meta": runFakeServer, "launcher": runFakeLauncher}
+	roles := map[string]func() error{
+		"node": runFakeServer, "meta": runFakeServer, "launcher": runFakeLauncher, "bootstrap": func() error { return nil },
+	}
 	if len(os.Args) < 2 || roles[os.Args[1]] == nil {
 		os.Exit(m.Run())
 	}
@@ -106,10 +108,6 @@ func serveFakeLeader(cluster *config.Cluster, index int, startsDead bool) {
 	fmt.Println(http.ListenAndServe(address, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		status := api.Status{Leader: cluster.Metas[index].Name, Partitions: api.PartitionCounts{Healthy: cluster.Partitions}}
 		status.Recovery = cluster.Recovery
-		if request.URL.Path == api.PathBootstrap {
-			_ = json.NewEncoder(writer).Encode(api.Bootstrap{})
-			return
-		}
 		if request.URL.Path == api.PathRecover {
 			isRecovered.Store(true)
 			_ = json.NewEncoder(writer).Encode(api.Recovery{})

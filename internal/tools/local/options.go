@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/platform/memory"
 )
 
 // Default sizes of a new cluster.
@@ -16,8 +18,9 @@ const (
 
 // Totals over all nodes of one machine.
 const (
-	machineSyncRate = 12_000
-	machineLogSize  = 16 << 30
+	machineLogSize = 16 << 30
+	// machineSyncRate applies above maxSmallNodeCount. It shortens the disk's queue in front of Raft entries (journal/outage-with-marks.md).
+	machineSyncRate = 8000
 )
 
 // ErrInvalidOptions means that Options describes no valid cluster.
@@ -29,7 +32,9 @@ type Options struct {
 	Nodes      int
 	Racks      int
 	Zones      int
+	Hosts      int
 	Partitions int
+	KeyHash    *model.KeyHash
 	Metas      int
 	Recovery   string
 	Settings   config.Settings
@@ -62,15 +67,21 @@ func (o Options) applyDefaults() Options {
 func (o Options) buildConfig(getPort func(index int) int) (*config.Cluster, error) {
 	cluster := config.NewCluster(o.Partitions)
 	cluster.Recovery, cluster.Settings = o.Recovery, scaleSettings(cluster.Settings, o.Nodes).ApplyOverrides(o.Settings)
+	cluster.KeyHash = *cmp.Or(o.KeyHash, &cluster.KeyHash)
 	cluster.AddLoopbackProcesses(o.Metas, o.Nodes, o.Racks, getPort)
-	return cluster, cluster.SpreadOverZones(o.Zones)
+	return cluster, cmp.Or(cluster.SpreadOverZones(o.Zones), cluster.SpreadOverHosts(o.Hosts))
 }
 
 // scaleSettings lowers the settings that assume a machine for each node.
 func scaleSettings(settings config.Settings, nodeCount int) config.Settings {
-	settings.SyncRate = max(1, min(settings.SyncRate, machineSyncRate/nodeCount))
 	settings.LogSize = min(settings.LogSize, config.ByteSize(machineLogSize/nodeCount)>>20<<20)
 	settings.MemoryTableSize = min(settings.MemoryTableSize, settings.LogSize*3/8>>20<<20)
+	if nodeCount > maxSmallNodeCount {
+		settings.SyncRate = max(1, machineSyncRate/nodeCount)
+	}
+	if size := memory.GetCacheSize(nodeCount); size < memory.GetCacheSize(1) {
+		settings.CacheSize = model.CacheSize(size)
+	}
 	return settings
 }
 
@@ -80,6 +91,7 @@ func (c *Cluster) checkAgreement(options Options) error {
 		checkEqual("racks", len(c.Config.ListRacks()), options.Racks),
 		checkEqual("zones", len(c.Config.ListZones()), options.Zones),
 		checkEqual("partitions", c.Config.Partitions, options.Partitions),
+		checkEqual("key hash", c.Config.KeyHash.String(), cmp.Or(options.KeyHash, &c.Config.KeyHash).String()),
 		checkEqual("metadata members", len(c.Config.Metas), options.Metas),
 		checkEqual("tls", c.Config.Credentials != "", options.TLS),
 		checkEqual("recovery", c.Config.Recovery, options.Recovery),

@@ -42,7 +42,7 @@ func (c *Cluster) ResolveTargets(targets ...string) ([]string, error) {
 		addIfTargeted(meta.Name, meta.Rack, meta.Zone, TargetMetas)
 	}
 	for _, node := range c.Config.Nodes {
-		addIfTargeted(node.Name, node.Rack, node.Zone, TargetNodes)
+		addIfTargeted(node.Name, node.Host, node.Rack, node.Zone, TargetNodes)
 	}
 	if index := slices.IndexFunc(targets, func(target string) bool { return !isMatched[target] }); index >= 0 {
 		nodes, metas := c.Config.Nodes, c.Config.Metas

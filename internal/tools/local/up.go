@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"time"
@@ -73,7 +74,7 @@ func (c *Cluster) waitUntilServing(parent context.Context, isRestart bool) error
 		return status.Partitions.Healthy == c.Config.Partitions
 	}
 	if !isRestart {
-		err = bootstrapCluster(ctx, client)
+		err = c.runBootstrap(ctx)
 	}
 	if err == nil {
 		err = client.WaitForStatus(ctx, isServing)
@@ -88,12 +89,19 @@ func (c *Cluster) waitUntilServing(parent context.Context, isRestart bool) error
 	return err
 }
 
-// bootstrapCluster waits for the first election, and for the nodes to start, for as long as ctx lasts.
-func bootstrapCluster(ctx context.Context, client *admin.Client) error {
+// runBootstrap waits for the first election, and for the nodes to start, for as long as ctx lasts. It runs the servers' own
+// program, which may be another release, so that each setting that the cluster file omits has that program's default.
+func (c *Cluster) runBootstrap(ctx context.Context) error {
 	for {
-		_, err := client.Bootstrap(ctx)
-		if err == nil || !errors.Is(err, admin.ErrNoLeader) && !strings.HasPrefix(err.Error(), api.ErrBootstrapIncomplete.Error()) {
-			return err
+		output, err := exec.CommandContext(ctx, c.executable, "bootstrap", "--cluster", c.GetClusterFile()).CombinedOutput()
+		message := strings.TrimSpace(string(output))
+		switch {
+		case err == nil:
+			return nil
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case !strings.Contains(message, admin.ErrNoLeader.Error()) && !strings.Contains(message, api.ErrBootstrapIncomplete.Error()):
+			return fmt.Errorf("%s bootstrap: %w: %s", c.executable, err, message)
 		}
 	}
 }

@@ -1,18 +1,18 @@
 - name: absence_outlasts_the_leader
   file: node/health.go
-  text: 'report.Absences = n.health.check.Absences'
+  text: 'report.Absences, report.AbsencesAt = n.health.check.Absences, n.health.check.AbsencesAt'
   replacement: ''
   package: testing/incident
   test: TestWaitForAReplacementContinuesAcrossLeaders
 - name: absence_ends_with_a_return
-  file: meta/absence.go
+  file: meta/liveness/absence.go
   text: 'reporter.absence = inheritedAbsence{hasEnded: true}'
   replacement: ''
   package: testing/incident
   test: TestWaitForAReplacementRestartsAfterTheNodeHasReturned
-- name: absence_of_an_earlier_run
-  file: meta/absence.go
-  text: ' || l.state.GetNode(absence.Node).Index > reporter.applied'
-  replacement: ''
+- name: absence_comes_from_the_newest_list
+  file: meta/liveness/absence.go
+  text: ' || !report.AbsencesAt.IsAfter(t.absencesAt)'
+  replacement: ' || report.AbsencesAt.Term == 0'
   package: testing/incident
-  test: TestWaitForAReplacementIgnoresTheAbsenceOfAnEarlierRun
+  test: TestWaitForAReplacementAfterTwoAbsencesOfOneRun

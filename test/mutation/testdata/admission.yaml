@@ -17,10 +17,10 @@
   package: node/admission
   test: TestShortTimeoutLimitsNoOtherClient
 - name: second_copy_uses_headroom
-  file: meta/rebuild/targets.go
+  file: meta/rereplication/targets.go
   text: ' || request.Kind == SecondCopy && c[index].hasRoomForSecondCopy(request.Size)'
   replacement: ''
-  package: meta/rebuild
+  package: meta/rereplication
   test: TestHeadroomDelaysNoSecondCopy
 - name: expiry_leaves_the_space_of_its_merge
   file: node/checkpoint/full_disk.go
@@ -63,4 +63,27 @@
   text: 'stalledCommitCount*n.env.LastCommitDuration'
   replacement: '0'
   package: testing/incident
-  test: TestEquallySlowDisksCauseNoRepeatedReopening
+  test: TestDisksThatTakeTwoStallTimeoutsCauseNoRepeatedReopening
+- name: last_commit_duration_decays
+  file: node/node.go
+  text: 'TickInterval/replica.SyncDecayDivisor'
+  replacement: '0'
+  package: testing/incident
+  test: TestOldStallDoesNotDelayTheDetectionOfAHungDisk
+- name: received_entries_end_a_silence
+  file: node/peer_probes.go
+  text: 'return len(prepare.Entries) > 0'
+  replacement: 'return false'
+  package: testing/incident
+  test: TestLargeWritesDoNotStarveLaterOnesOnSlowLinks
+- name: window_is_sent_in_small_prepares
+  file: node/replica/primary.go
+  text: 'min(size, maxPrepareSize)'
+  replacement: 'size'
+  package: testing/incident
+  test: TestLargeWritesDoNotStarveLaterOnesOnSlowLinks
+- name: congestion_expires_after_its_last_refusal
+  file: node/admission/controller.go
+  text: 'limit.expiresAt, c.window.hasRefusal = now+congestionLifetime, true'
+  replacement: 'limit.expiresAt, c.window.hasRefusal = now+time.Hour, true'
+  test: TestBacklogLimitEndsAfterTimeouts

@@ -1,6 +1,6 @@
 - name: seal_time_is_corrected_before_the_clocks_agree
-  file: meta/cluster_time.go
-  text: 'state.isOutvoted(own)'
+  file: meta/clustertime/wall_time.go
+  text: 'k.isOutvoted(own)'
   replacement: 'false'
   package: testing/incident
   test: TestFirstSealOfALeaderIgnoresItsWrongClock

@@ -71,19 +71,19 @@
   package: storage/archive/objectstore
   test: TestErrorsOmitCredentials
 - name: restore_checks_fenced_copies
-  file: meta/archive_restore.go
-  text: 'if end > l.getRestoredPosition(evidence.Partition).Decree {'
+  file: meta/restore/archive.go
+  text: 'if end > a.getRestoredPosition(evidence.Partition).Decree {'
   replacement: 'if ballotLead == 0 && end > 0 {'
   package: testing/incident
   test: TestRestoreRefusesAClusterWithAWrite
 - name: restore_keeps_the_cluster_time
-  file: meta/archive_restore.go
-  text: 'max(l.command.Time, request.ClusterTime)'
-  replacement: 'l.command.Time'
+  file: meta/restore/archive.go
+  text: 'max(a.proposals.Next.Time, request.ClusterTime)'
+  replacement: 'a.proposals.Next.Time'
   package: testing/incident
   test: TestRestoreKeepsExpiriesAndTheClusterTime
 - name: restore_raises_the_ballots
-  file: meta/archive_restore.go
+  file: meta/restore/archive.go
   text: 'start.HeardBallot = max('
   replacement: '_ = max('
   package: testing/incident
@@ -94,3 +94,9 @@
   replacement: 'earlier != nil'
   package: testing/incident
   test: TestCorruptTableOfACorruptCheckpointIsNotReused
+- name: audit_reads_the_record
+  file: storage/archive/audit.go
+  text: 'return false, ignoreDamage(err)'
+  replacement: 'return true, ignoreDamage(err)'
+  package: testing/incident
+  test: TestSyncReplacesACorruptRecord

@@ -1,11 +1,11 @@
 - name: directory_store_is_read_by_several_nodes
-  file: meta/archive_evidence.go
-  text: 'read.isDirectory = l.hasDirectoryStore()'
+  file: meta/archiveread/coordinator.go
+  text: 'read.isDirectory = c.GetDefinition().HasDirectoryStore()'
   replacement: 'read.isDirectory = false'
   package: testing/incident
   test: TestEmptyMountPointDoesNotHideTheArchive
 - name: block_approval_needs_the_servers_archive_access
-  file: meta/archive_readers.go
+  file: meta/archiveread/readers.go
   text: 'read.isServerBehind() || '
   replacement: ''
   package: testing/incident
@@ -41,7 +41,7 @@
   package: testing/incident
   test: TestApprovalEndsIfTheArchivedTableCannotBeRead
 - name: archive_empty_directory_is_reported
-  file: meta/archive_waiver.go
+  file: meta/diagnosis/archive_waiver.go
   text: '!answer.IsDamaged && '
   replacement: 'false && '
   package: testing/incident
@@ -53,43 +53,43 @@
   package: testing/incident
   test: TestApprovalDuringASalvageFromASlowStore
 - name: archive_is_probed_beside_a_hung_server
-  file: meta/archive_server_access.go
+  file: meta/archiveread/server_access.go
   text: 'isOvertaken && overtaken == server'
   replacement: 'false && isOvertaken && overtaken == server'
   package: testing/incident
   test: TestApprovalIsRefusedWhileOnlyThePrimarysStoreHangs
 - name: archive_waiver_is_revoked
-  file: meta/plan.go
-  text: '!l.maybeRevokeArchiveWaiver(record)'
+  file: meta/planning/loop.go
+  text: '!l.executor.MaybeRevokeArchiveWaiver(record)'
   replacement: 'true'
   package: testing/incident
   test: TestLateReadOfAnotherNodeRevokesAWaiver
 - name: archive_position_of_the_server_is_compared
-  file: meta/archive_server_access.go
+  file: meta/archiveread/server_access.go
   text: 'r.access.evidence.Committed.Decree < getArchivedDecree(&r.result)'
   replacement: 'false'
   package: testing/incident
   test: TestApprovalIsRefusedWhileThePrimaryHasAnOutdatedDirectory
 - name: archive_start_of_the_server_is_compared
-  file: meta/archive_server_access.go
+  file: meta/archiveread/server_access.go
   text: 'a.lacksOlderHistory = true'
   replacement: '_ = a'
   package: testing/incident
   test: TestApprovalIsRefusedWhileThePrimarysDirectoryLacksOlderHistory
 - name: archive_comparison_is_awaited
-  file: meta/archive_server_access.go
-  text: 'l.hasDirectoryStore() && (answer'
+  file: meta/diagnosis/archive.go
+  text: 's.GetDefinition().HasDirectoryStore() && (answer'
   replacement: 'false && (answer'
   package: testing/incident
   test: TestApprovalAwaitsTheComparisonOfDirectories
 - name: archive_server_is_asked_again
-  file: meta/archive_readers.go
+  file: meta/archiveread/readers.go
   text: 'read.isServerBehind() && '
   replacement: 'false && '
   package: testing/incident
   test: TestAdvancingDirectoryRefusesNoApproval
 - name: archive_partial_read_is_reported
-  file: meta/archive_readers.go
+  file: meta/archiveread/readers.go
   text: 'read.nodeError != ""'
   replacement: 'false'
   package: testing/incident
@@ -113,8 +113,8 @@
   package: testing/incident
   test: TestApprovalDeletesNothingAfterAFailedWriteOfSalvagedTables
 - name: empty_directory_needs_a_waiver
-  file: meta/recover.go
-  text: 'case l.lacksDirectoryWaiver(&findings[0], token):'
+  file: meta/lossapproval/approver.go
+  text: 'case a.surveyor.LacksDirectoryWaiver(&findings[0], token):'
   replacement: 'case false:'
   package: testing/incident
   test: TestReportWithoutAWarningIsRefusedOnceNoNodeFindsTheDirectory

@@ -28,3 +28,9 @@
   replacement: ''
   package: testing/incident
   test: TestArchiveSyncWaitsForEntriesThatOnlyABackupHas
+- name: backlog_limit_omits_archived_entries
+  file: node/backlog/backlog.go
+  text: 'i.Size -= int64('
+  replacement: '_ = int64('
+  package: node/backlog
+  test: TestArchivedEntriesDoNotCountTowardTheSizeLimit

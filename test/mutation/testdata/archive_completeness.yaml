@@ -5,8 +5,8 @@
   package: testing/incident
   test: TestFailoverHidesNoArchivedBatch
 - name: repeated_restore_compares_positions
-  file: meta/archive_restore.go
-  text: 'done(l.checkRestoredPositions(request))'
+  file: meta/restore/archive.go
+  text: 'done(a.checkRestoredPositions(request))'
   replacement: 'done(nil)'
   package: testing/incident
   test: TestRepeatedRestoreRefusesOtherPositions
@@ -29,7 +29,7 @@
   package: testing/incident
   test: TestModificationTimesChangeNoAnswerOfTheArchive
 - name: restore_moves_only_forward
-  file: meta/archive_restore.go
+  file: meta/restore/archive.go
   text: 'requested.Position.Decree < restored.Decree'
   replacement: 'false'
   package: testing/incident

@@ -17,7 +17,7 @@
   package: testing/incident
   test: TestApprovedBlockIsSalvagedBeforeItsDeletion
 - name: approval_reads_the_archive_again
-  file: meta/archive_evidence.go
+  file: meta/diagnosis/archive.go
   text: 'len(findings) == 1 || '
   replacement: ''
   package: testing/incident
@@ -29,7 +29,7 @@
   package: testing/incident
   test: TestArchiveThatShrinksDuringARestoreGetsAnotherReport
 - name: one_copy_reads_the_archive
-  file: meta/rebuild_plan.go
+  file: meta/rereplication/plan.go
   text: 'neededCount = 1'
   replacement: 'neededCount = 2'
   package: testing/incident

@@ -18,8 +18,8 @@
   package: testing/incident
   test: TestDeposedPrimaryThatCommitsAfterAConflictStoresNoForkMarker
 - name: archive_with_a_higher_term_is_no_survivor
-  file: meta/archive_evidence.go
-  text: '!l.state.Contains(archived.Revision)'
+  file: meta/archiveread/coordinator.go
+  text: '!c.State.Contains(archived.Revision)'
   replacement: 'false'
   package: testing/incident
   test: TestArchiveOfAnotherHistoryIsNoSurvivor

@@ -17,8 +17,8 @@
   package: network/resp
   test: TestNodeThatIsCutFromAllServersDoesNotAdvertiseItself
 - name: follower_takes_leader_own_index
-  file: meta/addresses.go
-  text: 's.addresses.noteOwnIndex(index)'
+  file: meta/routing/addresses.go
+  text: 'p.NoteOwnIndex(index)'
   replacement: ''
   package: meta
   test: TestFollowerHandsOutOnlyTheAddressesThatItsLeaderConfirms

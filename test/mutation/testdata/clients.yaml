@@ -29,9 +29,9 @@
   package: network/resp
   test: TestGoRedisLearnsOfRefusedMultiFromExec
 - name: late_clock_reading_has_no_vote
-  file: meta/cluster_time.go
+  file: meta/clustertime/keeper.go
   text: ' && isRecent {'
-  replacement: ' {'
+  replacement: ' && (isRecent || true) {'
   package: testing/incident
   test: TestLateHeartbeatsAtANewLeaderShortenNoTTL
 - name: leader_clock_breaks_no_tie
@@ -47,7 +47,7 @@
   package: testing/incident
   test: TestRestartedNodeWithASlowClockServesNoExpiredKey
 - name: first_entries_ignore_a_wrong_wall_clock
-  file: meta/cluster_time.go
+  file: meta/clustertime/keeper.go
   text: 'assignment.Provisional = '
   replacement: '_ = '
   package: testing/incident
@@ -83,38 +83,38 @@
   package: network/resp
   test: TestAdvancingPipelineHidesNoHalfClose
 - name: members_outvote_the_only_rack
-  file: meta/member_clocks.go
+  file: meta/clustertime/member_clocks.go
   text: 'isOnlyRack && len(members) >= 2'
   replacement: 'isOnlyRack && false'
   package: testing/incident
   test: TestMembersOutvoteTheClockOfTheOnlyRackAndTheLeader
 - name: members_decide_between_racks
-  file: meta/member_clocks.go
+  file: meta/clustertime/member_clocks.go
   text: 'len(rackVotes) >= 2 &&'
   replacement: 'false &&'
   package: testing/incident
   test: TestMembersDecideBetweenTwoRacks
 - name: members_vote_only_if_they_agree
-  file: meta/member_clocks.go
-  text: 'clustertime.IsDecisive(members)'
+  file: meta/clustertime/member_clocks.go
+  text: 'IsDecisive(members)'
   replacement: 'len(members) > 0'
   package: testing/incident
   test: TestMembersThatDisagreeDecideNothingBetweenTwoRacks
 - name: late_member_reading_has_no_vote
-  file: meta/member_clocks.go
-  text: 'l.listMemberClocks(maxReadingDelay)'
-  replacement: 'l.listMemberClocks(time.Hour)'
+  file: meta/clustertime/member_clocks.go
+  text: 'k.listMemberClocks(maxReadingDelay)'
+  replacement: 'k.listMemberClocks(time.Hour)'
   package: testing/incident
   test: TestLateMemberReadingsBoundTheTimeButDoNotVote
 - name: member_reading_expires
-  file: meta/member_clocks.go
-  text: ' && l.now-reading.receivedAt <= memberReadingLifetime'
+  file: meta/clustertime/member_clocks.go
+  text: ' && k.Now()-reading.receivedAt <= memberReadingLifetime'
   replacement: ''
   package: testing/incident
   test: TestSilentMemberDoesNotVoteWithItsFormerClock
 - name: key_is_present_only_by_member_clocks
-  file: meta/cluster_time.go
-  text: 'state.latest = max(state.latest, upper)'
+  file: meta/clustertime/keeper.go
+  text: 'k.latest = max(k.latest, upper)'
   replacement: '_ = upper'
   package: testing/incident
   test: TestLateMemberReadingsBoundTheTimeButDoNotVote
@@ -125,7 +125,7 @@
   package: testing/incident
   test: TestExpiredKeyStaysHiddenWhenTheLaterClockFallsSilent
 - name: key_is_present_only_by_both_clocks
-  file: meta/cluster_time.go
+  file: meta/clustertime/keeper.go
   text: 'assignment.Latest = '
   replacement: '_ = '
   package: testing/incident

@@ -11,8 +11,8 @@
   package: testing/incident
   test: TestReportedCommitExposesRestoredWitnesses
 - name: reported_commit_is_saved_at_a_failure
-  file: meta/health.go
-  text: 'l.saveReportedCommits(session)'
+  file: meta/observer.go
+  text: 'l.partitions.SaveReportedCommits(session)'
   replacement: ''
   package: testing/incident
   test: TestReportedCommitExposesRestoredWitnesses

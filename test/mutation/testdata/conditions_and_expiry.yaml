@@ -90,8 +90,8 @@
   package: testing/incident
   test: TestTimeOfAPowerOutageCountsTowardExpiry
 - name: time_runs_from_last_commit
-  file: meta/cluster_time.go
-  text: 'l.time.clock.NoteCommitted(l.state.Time, l.now)'
+  file: meta/clustertime/keeper.go
+  text: 'k.clock.NoteCommitted(k.State.Time, k.Now())'
   replacement: ''
   package: testing/incident
   test: TestRelativeExpiryWorksAfterAllClocksHaveGoneBack
@@ -108,8 +108,8 @@
   package: testing/incident
   test: TestMergesReclaimExpiredKeysWithoutFurtherRequests
 - name: leader_shares_no_clock_vote
-  file: meta/cluster_time.go
-  text: ' && !slices.ContainsFunc(addresses, l.isOnMemberMachine)'
+  file: meta/clustertime/votes.go
+  text: ' && !slices.ContainsFunc(addresses, k.isOnMemberMachine)'
   replacement: ' && addresses != nil'
   package: meta
   test: TestNoMachineHasTwoClockVotes

@@ -6,7 +6,7 @@
   test: TestIncident42ClockCountsSuspension
 - name: refused_multi_blocks_commands
   file: network/resp/session.go
-  text: 's.hasRefusedMulti && scope < scopeTransactionEnd'
+  text: 's.transaction.phase == multiRefused && scope < scopeTransactionEnd'
   replacement: 'false'
   package: network/resp
   test: TestIncident55NothingRunsAfterRefusedMulti
@@ -95,11 +95,35 @@
   package: network/resp
   test: TestIncident78StalledPipelinesLeaveMemoryForALargeWrite
 - name: standalone_client_is_never_redirected
-  file: network/resp/slot_refresh.go
+  file: network/resp/slot_tracker.go
   text: ' && !slices.Contains(t.seenSlots, slot)'
   replacement: ''
   package: network/resp
   test: TestOnlyAClientThatRoutesBySlotsIsRedirected
+- name: redirection_needs_a_moved_slot
+  file: network/resp/slot_tracker.go
+  text: ' && moves.movedAt[slot] >= t.start'
+  replacement: ''
+  package: network/resp
+  test: TestConsecutiveKeysProveNoClusterClient
+- name: slot_move_does_not_disconnect_redis_py
+  file: network/resp/slot_refresh.go
+  text: ' && c.slots.tracker.moves.isIsolated'
+  replacement: ''
+  package: network/resp
+  test: TestSlotMoveClosesNoConnectionOfRedisPy
+- name: pipeline_that_has_written_is_not_resent
+  file: network/resp/slot_refresh.go
+  text: 'state.hasPipelined && command.arrivalTime < state.writeGapEndsAt'
+  replacement: 'false'
+  package: network/resp
+  test: TestPipelineThatHasWrittenKeepsItsConnection
+- name: pending_calls_follow_the_stored_key_hash
+  file: network/router/key_map.go
+  text: 'call.hasKey() && !call.attempts.MayHaveEffect()'
+  replacement: 'false'
+  package: network/router
+  test: TestCallsFromBeforeTheFirstRoutesFollowTheStoredKeyHash
 - name: no_command_overtakes_a_redirected_one
   file: network/resp/slot_refresh.go
   text: 'return errRedirectedKey'

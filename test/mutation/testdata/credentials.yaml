@@ -40,3 +40,33 @@
   replacement: 'false &&'
   package: network/credentials
   test: TestReloadRefusesTruncatedFilesThatParse
+- name: limited_password_has_another_digest
+  file: network/credentials/password.go
+  text: 'return sha512.Sum512_256(password)'
+  replacement: '_ = sha512.Size'
+  package: network/credentials
+  test: TestProgramWithoutLimitsRefusesLimitedCredentials
+- name: certificate_limits_are_enforced
+  file: server/node_links.go
+  text: 'limits == nil || s.applyLimits(id, batch)'
+  replacement: 'true'
+  package: server
+  test: TestLimitedCertificateReachesOnlyItsKeys
+- name: scan_resumes_at_a_permitted_key
+  file: network/credentials/limits.go
+  text: 'page.Value, page.Found = l.SeekKey(page.Value)'
+  replacement: ''
+  package: server
+  test: TestScanPageResumesAtNoForeignKey
+- name: password_limits_are_enforced
+  file: network/resp/authentication.go
+  text: 'c.limits = credentials.GetPasswordLimits(arguments[len(arguments)-1])'
+  replacement: ''
+  package: server
+  test: TestLimitedPasswordReachesOnlyItsKeys
+- name: limits_cover_every_key_of_a_transaction
+  file: server/limited_client.go
+  text: 'for _, key := range keys {'
+  replacement: 'for _, key := range keys[:min(len(keys), 1)] {'
+  package: server
+  test: TestLimitsCoverEveryKeyOfATransaction

@@ -66,7 +66,7 @@
   test: TestLogFromBeforeARewriteIsNoWitness
 - name: former_disk_must_reach_its_end
   file: meta/state/generations.go
-  text: ' && request.LastRunEnd >= former.MinEnd'
+  text: ' && (request.IsReadOnly || request.LastRunEnd >= disk.MinEnd)'
   replacement: ''
   package: testing/incident
   test: TestShortImageIsNoWitnessAfterASecondRestore

@@ -90,8 +90,8 @@
   test: TestIncident39ScrubReadsTheDevice
 - name: table_resumed_fetch_reads_device
   file: storage/table/verifier.go
-  text: 'read = v.file.ReadDeviceAt'
-  replacement: ''
+  text: 'v.store.disk.readInBackground(v.file, buffer, offset)'
+  replacement: 'v.file.ReadAt(buffer, offset)'
   package: storage/transfer
   test: TestIncident38And41FetchAfterAFailedSyncIsDurable
 - name: table_with_lost_writes_is_verified

@@ -41,7 +41,7 @@
   package: operator/cli
   test: TestInspectExportRefusesDirectoriesOfTwoClusters
 - name: export_waits_for_a_slow_node
-  file: meta/quarantine.go
+  file: meta/tasks/quarantine.go
   text: 'len(silent) > 0'
   replacement: 'false'
   package: testing/incident
@@ -59,19 +59,19 @@
   package: tools/history
   test: TestLostBlockExcusesNoLaterWrite
 - name: empty_service_is_an_alarm
-  file: meta/conditions.go
-  text: ' || errors.Is(err, ErrNotBootstrapped)'
+  file: meta/status/conditions.go
+  text: ' || errors.Is(err, leadership.ErrNotBootstrapped)'
   replacement: ''
   package: testing/incident
   test: TestEmptyMetadataServiceIsACriticalAlarm
 - name: split_network_is_an_alarm
-  file: meta/conditions.go
+  file: meta/liveness/impairment.go
   text: 'len(links) == 0'
   replacement: 'len(links) >= 0'
   package: testing/incident
   test: TestEvenSplitOfTheNodesIsACriticalAlarm
 - name: expired_certificate_prevents_a_stop
-  file: meta/conditions.go
+  file: meta/members/monitor.go
   text: 'check.ExpiredCertificates = false,'
   replacement: 'check.ExpiredCertificates = check.OK,'
   package: testing/incident
@@ -96,7 +96,7 @@
   test: TestDeletesForAnAbsentCopyAreBoundedAcrossPrimaries
 - name: kept_deletes_yield_to_a_backup
   file: node/checkpoint/delete_retention.go
-  text: '!s.isAnyMemberShortOfSpace()'
+  text: 's.getSpace() == mergequeue.SpaceSufficient'
   replacement: '!s.env.Tables.IsSpaceLow(request.Base)'
   package: testing/incident
   test: TestDeletesAreNotKeptWhileABackupLacksSpace

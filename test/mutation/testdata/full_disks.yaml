@@ -5,8 +5,8 @@
   package: testing/incident
   test: TestDeletesFreeAFullCluster
 - name: one_full_disk_refuses_no_value
-  file: meta/full_nodes.go
-  text: ' && l.hasPeerThatUsesReserve(session)'
+  file: meta/liveness/full_nodes.go
+  text: ' && t.hasPeerThatUsesReserve(session)'
   replacement: ''
   package: testing/incident
   test: TestOneFullDiskRefusesNoValue

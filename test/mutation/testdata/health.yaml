@@ -29,8 +29,8 @@
   package: meta/detector
   test: TestBlamedNodes
 - name: deposed_leader_declares_no_node_down
-  file: meta/session.go
-  text: 'case !l.hasLedDuringSilence(session):'
+  file: meta/liveness/tracker.go
+  text: 'case !t.hasLedDuringSilence(session):'
   replacement: 'case false:'
   package: testing/incident
   test: TestSameDecisionWhileDeposedLeaderRuns

@@ -1,18 +1,18 @@
 - name: leader_awaits_holders
-  file: meta/commits.go
-  text: 'l.applyPendingEntries(l.commits.tracker.IsReleased)'
-  replacement: 'l.applyAllPendingEntries()'
+  file: meta/commit/pipeline.go
+  text: 'p.applyPendingEntries(p.tracker.IsReleased)'
+  replacement: 'p.ApplyAllPendingEntries()'
   package: testing/incident
   test: TestLeaderActsOnNoEntryBeforeItsHoldersHaveIt
 - name: new_leader_awaits_holders
-  file: meta/holders.go
-  text: ' && l.commits.tracker.MayAssign(l.GetNodeName(session.node), l.state.Applied)'
+  file: meta/commit/holders.go
+  text: ' && p.tracker.MayAssign(p.GetNodeName(session.GetNode()), p.State.Applied)'
   replacement: ''
   package: testing/incident
   test: TestLeaderActsOnNoEntryBeforeItsHoldersHaveIt
 - name: assignment_is_marked_unconfirmed
-  file: meta/session.go
-  text: '!l.isConfirmed(assignment.Revision)'
+  file: meta/commit/pipeline.go
+  text: '!p.IsConfirmed(assignment.Revision)'
   replacement: 'false'
   package: testing/incident
   test: TestUnconfirmedWriteSetServesReadsAndCommitsNothing
@@ -41,20 +41,20 @@
   package: testing/incident
   test: TestBackupAcknowledgesNothingBeforeItKnowsTheConfirmation
 - name: second_roster_entry_awaits_the_first
-  file: meta/roster.go
-  text: ' || !l.isConfirmed(l.state.RosterRevision)'
+  file: meta/commit/roster.go
+  text: ' || !p.IsConfirmed(p.State.RosterRevision)'
   replacement: ''
   package: testing/incident
   test: TestRosterChangesInTwoEntries
 - name: roster_change_stops_no_write
-  file: meta/roster.go
-  text: ' && l.canConfirm(next)'
+  file: meta/commit/roster.go
+  text: ' && p.CanConfirm(next)'
   replacement: ''
   package: testing/incident
   test: TestQuorumRisesOnlyOnceEnoughNodesRun
 - name: upgrade_needs_its_holders
-  file: meta/roster.go
-  text: '!l.canConfirm(&model.Roster{Current: set})'
+  file: meta/commit/roster.go
+  text: '!p.CanConfirm(&model.Roster{Current: set})'
   replacement: 'false'
   package: testing/incident
   test: TestUpgradeNeedsItsHoldersAndStopsNoWrite
@@ -143,32 +143,32 @@
   package: model
   test: TestCappedRackNeitherConfirmsNorPreventsAProof
 - name: leaving_nodes_raise_no_quorum
-  file: meta/roster.go
+  file: meta/commit/roster.go
   text: 'model.NewQuorumSet(staying,'
   replacement: 'model.NewQuorumSet(nodes,'
   package: testing/incident
   test: TestQuorumFallsBeforeDecommissionedNodesLoseTheirCopies
 - name: default_quorum_rises_with_a_margin
-  file: meta/roster.go
+  file: meta/commit/roster.go
   text: '2*liveCount <= stayingCount'
   replacement: 'liveCount == 0'
   package: testing/incident
   test: TestDefaultQuorumRisesOnlyWhileMostNodesRun
 - name: leaving_nodes_are_no_margin
-  file: meta/roster.go
-  text: '!l.state.GetNode(session.node).Decommissioned'
+  file: meta/commit/roster.go
+  text: '!p.State.GetNode(session.GetNode()).Decommissioned'
   replacement: 'true'
   package: testing/incident
   test: TestLeavingNodesDoNotLetTheQuorumRise
 - name: quorum_falls_without_a_majority
-  file: meta/roster.go
+  file: meta/commit/roster.go
   text: 'min(next.Quorum, current.Quorum)'
   replacement: 'current.Quorum'
   package: testing/incident
   test: TestQuorumFallsWhileItsRackCapMustWait
 - name: upgrade_needs_proven_partitions
-  file: meta/roster.go
-  text: 'if l.hasUnprovenPartition() {'
+  file: meta/commit/roster.go
+  text: 'if p.hasUnprovenPartition() {'
   replacement: 'if false {'
   package: meta
   test: TestUpgradeIsRefusedWhileAPartitionIsUnproven
@@ -178,3 +178,9 @@
   replacement: '{ return len(s.catalog.Segments) > 0 && s.catalog.FileCount <'
   package: testing/incident
   test: TestFullDisksThatHeldNoEntryReplaceTheHolders
+- name: pending_confirmation_is_no_rollback
+  file: meta/registration/disk_check.go
+  text: 'r.commits.IsPending(disk.Confirmed)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestConfirmationOfAPendingEntryIsNoRollback

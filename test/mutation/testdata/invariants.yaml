@@ -42,8 +42,8 @@
   simulation: caught
 - name: i1_read_committed_only
   file: kv/read.go
-  text: 'm.findCommittedEntry(read.Request.Key)'
-  replacement: 'm.findNewestEntry(read.Request.Key)'
+  text: 'findVersion := m.findCommittedVersion'
+  replacement: 'findVersion := m.findLoggedVersion'
   package: node/replica
   test: TestReadSeesNoUncommittedWrite
   simulation: caught
@@ -83,16 +83,16 @@
   test: TestIncident34LearnerJoinsOnlyWithEveryCommittedWrite
   simulation: caught
 - name: i2_promote_on_request
-  file: meta/plan_learners.go
+  file: meta/reconfiguration/learners.go
   text: 'state.FindRequest(wire.ChangePromote, holder) != nil'
   replacement: 'wire.ChangePromote != 0'
   package: testing/incident
   test: TestIncident34LearnerJoinsOnlyWithEveryCommittedWrite
   simulation: caught
 - name: i2_request_names_grant
-  file: meta/plan.go
-  text: "request.Node, request.Since = session.node, sender.Since\n\t}"
-  replacement: "request.Node, request.Since = session.node, sender.Since\n\tdefault:\n\t\tif named := record.FindCopy(request.Node); named != nil {\n\t\t\trequest.Since = named.Since\n\t\t}\n\t}"
+  file: meta/reconfiguration/requests.go
+  text: "request.Node, request.Since = session.GetNode(), sender.Since\n\t}"
+  replacement: "request.Node, request.Since = session.GetNode(), sender.Since\n\tdefault:\n\t\tif named := record.FindCopy(request.Node); named != nil {\n\t\t\trequest.Since = named.Since\n\t\t}\n\t}"
   package: meta
   test: TestPromotionNeedsARequestForThePresentGrant
   simulation: caught
@@ -160,9 +160,9 @@
   test: TestEvidenceNeedsTheFenceOfItsRound
   simulation: caught
 - name: i3_round_ends_with_epoch
-  file: meta/leader.go
-  text: 'state.proposed, state.Round, state.ChangedAt = false, nil, l.now'
-  replacement: 'state.proposed, state.ChangedAt = false, l.now'
+  file: meta/partitions/table.go
+  text: 'state.proposed, state.Round, state.ChangedAt = false, nil, t.Now()'
+  replacement: 'state.proposed, state.ChangedAt = false, t.Now()'
   package: testing/incident
   test: TestIncident19EvidenceExpiresWithItsEpoch
   simulation: caught
@@ -217,7 +217,7 @@
   simulation: caught
 - name: i5_continuity
   file: meta/state/generations.go
-  text: 'n.Address.Run == request.LastRun'
+  text: 'disk.LastRun == request.LastRun'
   replacement: 'true'
   package: testing/incident
   test: TestIncident16NewGenerationIsNoSecondWitness

@@ -23,14 +23,14 @@
   package: operator/cli
   test: TestPurgeKeepsPartitionThatHasJustOpened
 - name: unread_file_makes_a_diagnosis_incomplete
-  file: meta/diagnose.go
+  file: meta/diagnosis/surveyor.go
   text: 'if reply.HasUnreadFiles {'
   replacement: 'if false {'
   package: testing/incident
   test: TestDiagnosisAfterARestartHidesNoLostBlock
 - name: diagnosis_asks_a_server_that_has_yet_to_report
-  file: meta/diagnose.go
-  text: 'surveyed = l.addUnreportedPartitions(listed)'
+  file: meta/diagnosis/surveyor.go
+  text: 'surveyed = s.addUnreportedPartitions(listed)'
   replacement: ''
   package: testing/incident
   test: TestDiagnosisAfterARestartHidesNoLostBlock
@@ -47,8 +47,8 @@
   package: meta/report
   test: TestRecordBoundsTheApprovalsThatItsHistoryLacks
 - name: silent_server_gives_no_report_of_decrees
-  file: meta/diagnose.go
-  text: 'l.findSilentServer(found); server != nil'
-  replacement: 'l.findSilentServer(found); false'
+  file: meta/diagnosis/surveyor.go
+  text: 's.findSilentServer(found); server != nil'
+  replacement: 's.findSilentServer(found); false'
   package: testing/incident
   test: TestSurveyWithoutAnAnswerOfTheServerHasNoLossReport

@@ -48,16 +48,16 @@
   test: TestNewLeaderWaitsOutEachHolderWithDrift
   simulation: caught
 - name: lease_assumed_by_new_leader
-  file: meta/session.go
-  text: ', renewedAt: l.startedAt,'
+  file: meta/liveness/tracker.go
+  text: ', renewedAt: t.StartedAt,'
   replacement: ', renewedAt: -time.Hour,'
   package: testing/incident
   test: TestIncident33EveryEarlierLeaseIsWaitedOut
   simulation: caught
 - name: lease_needs_confirmed_leader
-  file: meta/lease.go
-  text: 'l.driver.ConfirmLeadership(l.term, func('
-  replacement: 'func(_ uint64, done func(bool)) { done(true) }(l.term, func('
+  file: meta/liveness/lease.go
+  text: 't.Driver.ConfirmLeadership(t.Term, func('
+  replacement: 'func(_ uint64, done func(bool)) { done(true) }(t.Term, func('
   package: meta
   test: TestRenewalNeedsAConfirmedLeadership
   simulation: caught
@@ -132,15 +132,15 @@
   test: TestDecommissionedServerServesNoStaleRead
   simulation: caught
 - name: rollback_in_heartbeat
-  file: meta/session.go
-  text: '!l.checkDisk(connection, disk, func() { l.handleHeartbeat(connection, session, heartbeat) })'
-  replacement: 'l.halted'
+  file: meta/registration/heartbeat.go
+  text: '!r.checkDisk(connection, disk, repeatMessage)'
+  replacement: 'r.IsHalted()'
   package: testing/incident
   test: TestIncident27RolledBackMetadataDecidesNothing
 - name: rollback_in_registration
-  file: meta/registration.go
-  text: 'l.checkDisk(connection, disk, func() { l.handleRegister(connection, request) })'
-  replacement: '!l.halted'
+  file: meta/registration/registrar.go
+  text: 'r.checkDisk(connection, disk, func() { r.HandleRegister(connection, request) })'
+  replacement: '!r.IsHalted()'
   package: testing/incident
   test: TestIncident27RolledBackMetadataDecidesNothing
 - name: rollback_index
@@ -163,8 +163,8 @@
   test: TestIncident27RolledBackMetadataDecidesNothing
 - name: rollback_settle_timeout
   file: meta/leader.go
-  text: 'l.bootstrapped && l.now-l.startedAt >= settleTimeout'
-  replacement: 'l.bootstrapped'
+  text: 'l.IsBootstrapped() && l.Now()-l.StartedAt >= leadership.SettleTimeout'
+  replacement: 'l.IsBootstrapped()'
   package: meta
   test: TestNewLeaderDecidesNothingUntilEveryNodeCanHaveAnswered
 - name: rollback_revision_is_saved

@@ -12,7 +12,7 @@
   test: TestSavedReportToleratesAnUnlistedBallotOnlyOfAnOmittedBranch
 - name: lineage_foreign_write_is_not_replayed
   file: operator/replay/send.go
-  text: 'r.isForeign(&write) || slices.ContainsFunc(write.versions, r.isForeign)'
+  text: 'r.isForeign(write) || slices.ContainsFunc(write.versions, r.isForeign)'
   replacement: 'false'
   package: operator/replay
   test: TestWriteOfAnotherBranchIsNeverReplayed
@@ -53,7 +53,7 @@
   package: testing/incident
   test: TestSyncedServiceEpochSurvivesAPowerCutAndHaltsTheLowerService
 - name: lineage_higher_epoch_halts
-  file: meta/disk_check.go
+  file: meta/registration/disk_check.go
   text: 'disk.Epoch.IsAfter(lineage.GetEpoch())'
   replacement: 'false'
   package: testing/incident
@@ -72,7 +72,7 @@
   test: TestNodeIgnoresTheMessagesOfALowerServiceEpoch
 - name: lineage_ballot_needs_the_first_entry
   file: meta/leader.go
-  text: ' && l.hasBallotBase()'
+  text: ' && l.HasBallotBase()'
   replacement: ''
   package: testing/incident
   test: TestLeaderIssuesNoBallotBeforeItsFirstEntryIsStored
@@ -107,14 +107,14 @@
   package: testing/incident
   test: TestForeignDiskStartsANewGenerationAndItsCopyGoesToQuarantine
 - name: lineage_foreign_disk_has_a_new_generation
-  file: meta/disk_check.go
+  file: meta/registration/disk_check.go
   text: '= 0, false, &disk.Newest'
   replacement: '= request.LastRun, false, &disk.Newest'
   package: testing/incident
   test: TestRunThatHasFollowedAnotherBranchIsRefused
 - name: lineage_foreign_run_is_refused
-  file: meta/session.go
-  text: 'l.hasForeignRun(session.node, disk)'
+  file: meta/registration/heartbeat.go
+  text: 'r.hasForeignRun(session.GetNode(), disk)'
   replacement: 'false'
   package: testing/incident
   test: TestRunThatHasFollowedAnotherBranchIsRefused
@@ -155,14 +155,14 @@
   package: testing/incident
   test: TestArchiveRefusesASecondHistoryWithAnAlarm
 - name: lineage_check_needs_the_lineage_of_its_message
-  file: meta/disk_check.go
+  file: meta/registration/disk_check.go
   text: 'reply.Lineage.GetEpoch() != check.disk.LineageEnd.Epoch'
   replacement: 'false'
   package: testing/incident
   test: TestBranchThatReturnsAfterAForcedRebuildHidesNoLoss
 - name: lineage_omitted_entries_are_no_evidence
-  file: meta/session.go
-  text: 'l.emptyOmittedEvidence(message.Evidence)'
+  file: meta/messages.go
+  text: 'l.registrar.EmptyOmittedEvidence(message.Evidence)'
   replacement: ''
   package: testing/incident
   test: TestApprovalDoesNotRestOnACopyThatItSendsToQuarantine

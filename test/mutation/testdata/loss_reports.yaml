@@ -11,8 +11,8 @@
   package: testing/incident
   test: TestRequestForALowerLimitExpiresWithItsRevision
 - name: limits_are_pipelined
-  file: meta/plan_limit.go
-  text: 'if state.limitCount > 0 {'
+  file: meta/reconfiguration/limit.go
+  text: 'if state.GetLimitCount() > 0 {'
   replacement: 'if false {'
   package: testing/incident
   test: TestBurstWaitsForOneMetadataCommit
@@ -41,15 +41,15 @@
   package: meta/recovery
   test: TestReportHasOnlyTheEntriesThatNoSurvivorHasIntact
 - name: renewal_ends_a_silence
-  file: meta/session.go
-  text: 'l.endSilence(session)'
+  file: meta/liveness/lease.go
+  text: 't.endSilence(session)'
   replacement: ''
   package: testing/incident
   test: TestTimeWindowCoversAWriteSetThatIsOnlyCutOff
 - name: silence_alone_ends_no_time_window
-  file: meta/loss_end.go
+  file: meta/diagnosis/loss_end.go
   text: 'loss.ToTime = provenAt'
-  replacement: 'loss.ToTime = min(provenAt, l.driver.GetWallTime())'
+  replacement: 'loss.ToTime = min(provenAt, s.Driver.GetWallTime())'
   package: testing/incident
   test: TestTimeWindowCoversAWriteSetThatIsOnlyCutOff
 - name: erased_deletes_are_bounded

@@ -101,9 +101,9 @@
   package: testing/incident
   test: TestCopyWithoutTheTableOfADeletionAnswersNothingWrong
 - name: key_set_deletes_flushed_keys
-  file: storage/engine/build.go
-  text: 'merge.AddDeletes(b.deletes)'
-  replacement: ''
+  file: storage/engine/missed_deletion.go
+  text: 'return table.RecordDeleted'
+  replacement: 'return table.RecordOmitted'
   package: testing/incident
   test: TestCopyThatPredatesTheTableOfADeletionLosesOnlyItsKeys
 - name: key_set_is_complete
@@ -113,14 +113,20 @@
   package: storage/engine
   test: TestKeySetIsOmittedUnlessItIsComplete
 - name: unreadable_missed_deletion_is_lost
-  file: storage/engine/deleted_keys.go
-  text: 'request.LoseRanges(deletion)'
-  replacement: ''
+  file: storage/engine/missed_deletion.go
+  text: 'append(j.unreadable, parts...)'
+  replacement: 'parts[:0]'
   package: storage/engine
-  test: TestMissedDeletionLosesItsRangeIfTheCopyCannotReadIt
+  test: TestMissedDeletionOverTheCopysOwnLostBlock
+- name: spared_record_is_copied_above_a_gap
+  file: storage/engine/missed_deletion.go
+  text: 'return table.RecordCopied'
+  replacement: 'return table.RecordOmitted'
+  package: storage/engine
+  test: TestMissedDeletionWithMoreUndecidedKeysThanAManifestHolds
 - name: no_delete_above_a_lost_range
-  file: storage/engine/deleted_keys.go
-  text: 'lost.coversWrite(entry.Key, 0)'
+  file: storage/engine/missed_deletion.go
+  text: 'lost.coversWrite(key, 0)'
   replacement: 'false'
   package: storage/engine
   test: TestMissedDeletionDoesNotHideALaterLostRange
@@ -143,15 +149,15 @@
   package: storage/engine
   test: TestSalvageOmitsOnlyTheGapsThatTheOlderCopyCannotRead
 - name: undecided_key_is_not_deleted
-  file: storage/engine/deleted_keys.go
-  text: ' && !addIfUndecided(key) {'
-  replacement: ' {'
+  file: storage/engine/missed_deletion.go
+  text: 'isSpared || j.undecided.Contains(key)'
+  replacement: 'isSpared'
   package: storage/engine
   test: TestKeySetBesideAnotherLostBlockKeepsEveryIntactKey
 - name: undecided_key_is_not_served
-  file: storage/engine/deleted_keys.go
-  text: 'request.LoseRanges(undecided.joinBlocks())'
-  replacement: ''
+  file: storage/engine/missed_deletion.go
+  text: 'j.writeLayers(model.JoinBlockKeys(keys))'
+  replacement: 'j.writeLayers(nil)'
   package: storage/engine
   test: TestKeySetBesideAnotherLostBlockKeepsEveryIntactKey
 - name: pages_precede_their_deletion

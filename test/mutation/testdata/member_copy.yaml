@@ -1,6 +1,6 @@
 - name: member_at_a_new_address_needs_every_peer
   file: meta/consensus/join.go
-  text: 'm.hasAddressChanged() && len(current.answers) < len(m.peers)'
+  text: 'm.hasAddressChanged() && !m.hasEveryVoter(current)'
   replacement: 'false'
   package: meta/consensus
   test: TestCopyAtAnotherAddressDoesNotJoinWhileAPeerIsSilent

@@ -1,6 +1,6 @@
 - name: limit_request_of_an_earlier_epoch_is_ignored
-  file: meta/session.go
-  text: '(change.Kind != wire.ChangeLimit || heartbeat.Applied.Epoch == l.state.Applied.Epoch)'
+  file: meta/messages.go
+  text: '(change.Kind != wire.ChangeLimit || heartbeat.Applied.Epoch == l.State.Applied.Epoch)'
   replacement: 'true'
   package: testing/incident
   test: TestLimitRequestFromBeforeARebuildBlocksNoLaterOne
@@ -77,8 +77,8 @@
   package: testing/incident
   test: TestLogWithLostRecordsIsUnheardInARebuildUntilItsNextAssignment
 - name: renewal_awaits_contradictions
-  file: meta/lease.go
-  text: 'if l.awaitsContradiction() {'
+  file: meta/liveness/lease.go
+  text: 'if t.AwaitsContradiction() {'
   replacement: 'if false {'
   package: testing/incident
   test: TestRestoredLeaderRenewsNoLeaseBeforeTheNodesCanContradictIt

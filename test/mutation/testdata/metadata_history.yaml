@@ -19,19 +19,25 @@
   test: TestAppendNeverReplacesACommittedEntry
 - name: history_runs_are_compared_before_members
   file: meta/consensus/handshake.go
-  text: '|| hasSameMembers && !slices'
-  replacement: '|| !hasSameMembers || !slices'
+  text: 'case state.lacksRun('
+  replacement: 'case hasSameMembers && state.lacksRun('
+  package: meta/consensus
+  test: TestImageWithFewerFoundersIsStale
+- name: history_runs_are_compared_across_configurations
+  file: meta/consensus/handshake.go
+  text: 'case state.lacksRun('
+  replacement: 'case received.Configuration == nil && state.lacksRun('
   package: meta/consensus
   test: TestMembersFromBeforeTheGrowthAreStale
 - name: history_clone_withholds_addresses
-  file: meta/addresses.go
-  text: 'return !s.addresses.isOwnIndex(s.state.GetNode(address.Node).Index)'
+  file: meta/routing/addresses.go
+  text: 'return !p.isOwnIndex(p.member.State.GetNode(address.Node).Index)'
   replacement: 'return false'
   package: meta
   test: TestCloneHandsOutNoAddressOfTheOriginal
 - name: history_command_awaits_its_entry
-  file: meta/operations.go
-  text: 'l.appliedCount >= requiredCount &&'
+  file: meta/operation/runner.go
+  text: 'r.proposals.GetAppliedCount() >= requiredCount &&'
   replacement: 'requiredCount >= 0 &&'
   package: meta
   test: TestDecommissionWaitsForItsOwnEntry

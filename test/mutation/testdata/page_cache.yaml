@@ -60,7 +60,7 @@
   test: TestIncident43ExhaustionIsNoCorruptionOfAMirroredFile
 - name: failed_write_back_is_a_failed_sync
   file: storage/table/blocks.go
-  text: 'h.noteSyncResult(h.store.disk.runSync(h.file.WriteBack))'
-  replacement: 'h.store.disk.runSync(h.file.WriteBack)'
+  text: 'h.noteSyncResult(h.store.disk.writeInBackground(h.file, data, offset))'
+  replacement: 'h.store.disk.writeInBackground(h.file, data, offset)'
   package: storage/transfer
   test: TestIncident38FetchAfterAFailedWriteBackIsDurable

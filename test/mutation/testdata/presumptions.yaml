@@ -1,6 +1,6 @@
 - name: presumption_feeds_no_answer
-  file: meta/operations.go
-  text: 'case l.hasPresumedNodes():'
+  file: meta/bootstrap/readiness.go
+  text: 'case b.nodes.HasPresumedNodes():'
   replacement: 'case false:'
   package: testing/incident
   test: TestLeaderCrashChangesNoAnswerAndNoRecord
@@ -11,8 +11,8 @@
   package: testing/incident
   test: TestNewLeaderKeepsADecommissionedWitnessBesideUnheardMembers
 - name: drain_marks_a_silent_run
-  file: meta/drain.go
-  text: 'stored.Address.Run != 0 && !l.isDraining'
-  replacement: 'session.isLive() && !l.isDraining'
+  file: meta/maintenance/drain.go
+  text: 'stored.Address.Run != 0 && !h.nodes.IsDraining'
+  replacement: 'session.IsLive() && !h.nodes.IsDraining'
   package: testing/incident
   test: TestDrainOfASilentNodeLastsUntilItsRestart

@@ -268,13 +268,13 @@
   test: TestTokenBindsWhatAnApprovalLoses
 - name: token_first_decree
   file: meta/recovery/loss.go
-  text: 'kept, loss.First,'
+  text: 'kept, l.First,'
   replacement: 'kept,'
   redundant: 'The first decree is the one after the position, which token_position covers.'
 - name: token_last_decree
   file: meta/recovery/loss.go
-  text: 'kept, loss.First, loss.Last)'
-  replacement: 'kept, loss.First)'
+  text: 'kept, l.First, l.Last)'
+  replacement: 'kept, l.First)'
   package: meta/recovery
   test: TestTokenBindsWhatAnApprovalLoses
 - name: token_block_file
@@ -290,13 +290,13 @@
   package: meta/recovery
   test: TestTokenBindsWhatAnApprovalLoses
 - name: token_checked_by_survey
-  file: meta/recover.go
+  file: meta/lossapproval/approver.go
   text: 'case !matchesToken(loss, token):'
   replacement: 'case false:'
   package: testing/incident
   test: TestWrongTokenFencesNothing
 - name: token_checked_after_fence
-  file: meta/recover.go
+  file: meta/lossapproval/plan.go
   text: '!matchesToken(decision.Loss, pending.token)'
   replacement: 'false'
   package: testing/incident

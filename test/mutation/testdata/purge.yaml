@@ -23,8 +23,8 @@
   package: meta/report
   test: TestStoredApprovalHidesNoMissingReport
 - name: silent_server_keeps_its_lost_blocks
-  file: meta/diagnose.go
-  text: 'l.getSession(server.Node).heardAt < expiresAt-l.cluster.Settings.Lease/2'
+  file: meta/partitions/availability.go
+  text: 't.nodes.GetSession(server.Node).GetHeardAt() < expiresAt-t.GetDefinition().Settings.Lease/2'
   replacement: 'false'
   package: testing/incident
   test: TestSilenceOfAServerEndsNoReportOfALostBlock

@@ -12,7 +12,7 @@
   test: TestSentWriteIsNeverUnavailableWithoutALeader
 - name: stalled_leader_without_a_quorum_resigns
   file: meta/consensus/resignation.go
-  text: 'stall >= stallTimeout && i.countLivePeers() < i.quorumSize-1'
+  text: 'stall >= stallTimeout && !i.hasQuorumWith(i.isPeerLive)'
   replacement: 'false'
   package: meta/consensus
   test: TestLeaderThatIsDeposedDuringADiskStallEndsItsLeadership

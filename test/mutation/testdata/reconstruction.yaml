@@ -149,13 +149,13 @@
   package: testing/incident
   test: TestRepeatedRebuildProvesTheLogOfTheReturnedNodes
 - name: resent_rebuild_gets_its_result
-  file: meta/metadata_rebuild.go
+  file: meta/restore/metadata.go
   text: '!isHalted && request.WasHalted'
   replacement: 'false'
   package: testing/incident
   test: TestRebuildRepeatsItsDecisionAfterAPowerCutAtAnyMessage
 - name: proven_rebuild_outlasts_unheard_leases
-  file: meta/metadata_rebuild.go
+  file: meta/restore/metadata.go
   text: 'planner.AddDrift(startedAt, decision.LeasePeriod)'
   replacement: 'planner.AddDrift(startedAt, 0)'
   package: testing/incident
@@ -185,8 +185,43 @@
   package: meta/reconstruction
   test: TestForcedRebuildUsesTheLogOfTheKeptBranch
 - name: sync_of_a_forked_archive_fails
-  file: meta/archive.go
+  file: meta/tasks/archive_sync.go
   text: 'len(forkErrors) > 0'
   replacement: 'false'
   package: testing/incident
   test: TestSyncOfAForkedArchiveFailsBeforeItsTimeout
+- name: disk_keeps_the_runs_of_earlier_epochs
+  file: node/identity.go
+  text: 'identity.EpochRuns = addEpochRuns(stored.EpochRuns, &identity)'
+  replacement: 'identity.EpochRuns = addEpochRuns(nil, &identity)'
+  package: testing/incident
+  test: TestRepeatedRebuildProvesTheLogAfterManyRestarts
+- name: restore_needs_every_disk_of_the_rebuild
+  file: meta/state/suspended_records.go
+  text: 'node.Prior.Generation != 1 || '
+  replacement: ''
+  package: testing/incident
+  test: TestRestoreAfterAForcedRebuildNeedsEveryOriginalDisk
+- name: restore_needs_every_disk_since_the_rebuild
+  file: meta/state/suspended_records.go
+  text: ' || node.Generation != 1'
+  replacement: ''
+  package: testing/incident
+  test: TestRestoreAfterAForcedRebuildNeedsEveryOriginalDisk
+- name: restore_follows_only_one_forced_rebuild
+  file: meta/state/suspended_records.go
+  text: 'len(s.Lineage.ListForcedRebuilds()) == 1 && '
+  replacement: ''
+  package: testing/incident
+  test: TestRestoreAfterAForcedRebuildNeedsEveryOriginalDisk
+- name: repeated_rebuild_needs_a_checked_log_end
+  file: meta/reconstruction/repeated.go
+  text: 'former.MinLogEnd == 0'
+  replacement: 'true'
+  package: meta/reconstruction
+  test: TestDiskWithAnUncheckedLogEndIsNoWitnessOfARepeatedRebuild
+- name: disk_without_a_definition_has_the_origin_of_its_epoch
+  file: meta/reconstruction/evidence.go
+  text: 'origin = e.findOriginOfRevision(held.Newest)'
+  replacement: 'origin = 0'
+  test: TestDiskWithoutADefinitionHasTheOriginOfItsEpoch

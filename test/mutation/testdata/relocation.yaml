@@ -6,7 +6,13 @@
   test: TestCorruptInodeCostsOneTable
 - name: corrupt_directory_is_no_missing_table
   file: storage/vfs/relocation.go
-  text: ' || !r.hasCorruptInode(name)'
+  text: ' || !r.hasCorruptInode(baseName)'
   replacement: ''
   package: testing/incident
   test: TestCorruptDirectoryIsALocalError
+- name: repeated_relocation_is_listed
+  file: storage/vfs/relocation.go
+  text: 'for strings.HasSuffix(names[index], relocatedSuffix) {'
+  replacement: 'if strings.HasSuffix(names[index], relocatedSuffix) {'
+  package: storage/vfs
+  test: TestListFindsTheLastRelocationOfAFile

@@ -1,41 +1,41 @@
 - name: remote_mark_is_awaited
-  file: node/mark_sender.go
+  file: node/marks/sender.go
   text: 'marked = min(marked, holder.confirmed)'
   replacement: ''
   package: testing/incident
   test: TestHolderConfirmsOnlyADurableMark
 - name: remote_mark_follows_the_sync
-  file: node/mark_sender.go
-  text: 'n.log.GetSynced()'
-  replacement: 'n.log.appended'
+  file: node/marks/sender.go
+  text: 'holder.sent = s.host.GetPreparedLSN()'
+  replacement: 'holder.sent = slices.Max(append([]wal.LSN{s.host.GetPreparedLSN()}, s.required...))'
   package: testing/incident
   test: TestTornWriteIsNoLie
 - name: remote_mark_is_stored_first
-  file: node/mark_holder.go
-  text: 'n.runWhenDurable('
-  replacement: 'n.driver.RunAfter(0, '
+  file: node/marks/store.go
+  text: 's.host.RunWhenDurable('
+  replacement: 's.host.RunAfter(0, '
   package: testing/incident
   test: TestHolderConfirmsOnlyADurableMark
 - name: remote_mark_holder_run
-  file: node/mark_sender.go
+  file: node/mark_host.go
   text: ' && exchange.HolderRun == n.identity.current.Run'
   replacement: ''
   package: testing/incident
   test: TestLaterRunOfAHolderConfirmsNoMark
 - name: remote_mark_shared_write_set
-  file: node/mark_sender.go
+  file: node/marks/sender.go
   text: 'if holder.state == holderUnshared'
   replacement: 'if false'
   package: testing/incident
   test: TestHolderOutsideEveryWriteSetOfTheNodeReleasesNothing
 - name: remote_mark_holder_fence
-  file: node/mark_holder.go
-  text: 'held.isFenced || '
-  replacement: ''
+  file: node/marks/store.go
+  text: 'if held.isFenced {'
+  replacement: 'if false {'
   package: testing/incident
   test: TestCopyOfARunningNodeEndsTheServiceOfItsWriteSet
 - name: remote_mark_holder_log_bounded
-  file: node/mark_holder.go
+  file: node/marks/store.go
   text: 'answer.LSN = 0'
   replacement: ''
   package: testing/incident
@@ -96,7 +96,7 @@
   test: TestEndedRunKeepsItsHoldersAndItsEnd
 - name: remote_mark_outlasts_reclamation
   file: node/log.go
-  text: 'live = n.heldMarks.appendRecords(live)'
+  text: 'live = n.heldMarks.AppendRecords(live)'
   replacement: ''
   package: testing/incident
   test: TestMarksOutlastTheReclamationOfTheHoldersLog
@@ -132,7 +132,7 @@
   test: TestReachableMarkDisqualifiesEveryRestoredWitness
 - name: late_mark_stops_the_partition
   file: meta/leader.go
-  text: 'l.stopRefutedPartitions()'
+  text: 'l.marks.StopRefutedPartitions(l.executor.StopRefutedPartitions)'
   replacement: ''
   package: testing/incident
   test: TestMarkThatReturnsAfterTheSealStopsThePartition
@@ -149,20 +149,20 @@
   package: testing/incident
   test: TestRestartsOfALoneSurvivorKeepItsProofByMark
 - name: holder_keeps_recorded_marks
-  file: node/mark_holder.go
+  file: node/marks/store.go
   text: ' || slices.Contains(s.recorded.Grants, held.Mark.Grant)'
   replacement: ''
   package: node
   test: TestHolderKeepsARecordedMarkBehindAnyNumberOfNewerOnes
 - name: holder_timeout_follows_own_syncs
-  file: node/mark_sender.go
-  text: 'timeout + holderSyncCount*n.marks.peakSyncWait'
+  file: node/marks/sender.go
+  text: 'timeout + holderSyncCount*s.peakSyncWait'
   replacement: 'timeout'
   package: testing/incident
   test: TestGeneralOverloadRemovesNoMarkHolder
 - name: holder_timeout_follows_late_majority
-  file: node/mark_sender.go
-  text: 'n.driver.Now() < n.marks.overloadedUntil'
+  file: node/marks/sender.go
+  text: 's.host.Now() < s.overloadedUntil'
   replacement: 'false'
   package: testing/incident
   test: TestGeneralOverloadRemovesNoMarkHolder
@@ -190,3 +190,45 @@
   replacement: 'false'
   package: testing/incident
   test: TestLateMarkOfAnUnacknowledgedWriteStopsNothing
+- name: stopped_holder_is_dropped_at_once
+  file: meta/markholders/choice.go
+  text: 't.cluster.RequestHeartbeat(owner)'
+  replacement: ''
+  package: testing/incident
+  test: TestFailedHolderStallsFurtherPartitionsOnlyBriefly
+- name: holders_avoid_the_racks_of_other_members
+  file: meta/markholders/selection.go
+  text: 'return risk'
+  replacement: 'return 0'
+  package: meta/markholders
+  test: TestAnyFiveOfTenRacksProve95PercentOfTheirPartitions
+- name: late_witness_has_no_later_entry
+  file: node/mark_host.go
+  text: 'r.GetLastDecree() < proof.Decrees.First && '
+  replacement: ''
+  package: testing/incident
+  test: TestOnlyAnIntactMemberWithoutALaterEntryEndsAStopByMarks
+- name: late_witness_is_unclipped
+  file: node/mark_host.go
+  text: ' && r.GetRecord().Ballot == proof.Ballot'
+  replacement: ''
+  package: testing/incident
+  test: TestOnlyAnIntactMemberWithoutALaterEntryEndsAStopByMarks
+- name: late_witness_reaches_its_marks
+  file: meta/markholders/late_witness.go
+  text: 't.verdicts[absent.Run] == recovery.MarkReached'
+  replacement: 't.verdicts[absent.Run] >= recovery.MarkReached'
+  package: testing/incident
+  test: TestOnlyAnIntactMemberWithoutALaterEntryEndsAStopByMarks
+- name: late_witness_is_stored
+  file: meta/reconfiguration/executor.go
+  text: 'next.DiskProofs = e.marks.CompleteProofs(next)'
+  replacement: ''
+  package: testing/incident
+  test: TestIntactMemberWithoutALaterEntryPreventsAStopByMarks
+- name: committed_point_needs_no_mark
+  file: node/log.go
+  text: 'if header.Committed != nil { // Nothing awaits'
+  replacement: 'if false { // Nothing awaits'
+  package: testing/incident
+  test: TestWriteSendsOneMarkFromEachMemberToEachHolder

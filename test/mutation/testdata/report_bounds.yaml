@@ -1,5 +1,5 @@
 - name: window_uses_the_granted_timeout
-  file: meta/silence.go
+  file: meta/liveness/isolation.go
   text: 'contact <= expired.grantedUntil'
   replacement: 'false'
   package: testing/incident

@@ -47,8 +47,8 @@
   package: testing/incident
   test: TestPrimaryWithALeasePreventsADirectOpening
 - name: direct_open_stops_renewals
-  file: meta/lease.go
-  text: ' && l.appliedCount >= session.renewalBarrier'
+  file: meta/liveness/lease.go
+  text: ' && t.proposals.GetAppliedCount() >= session.renewalBarrier'
   replacement: ''
   package: testing/incident
   test: TestPrimaryGetsNoRenewalDuringADirectOpening

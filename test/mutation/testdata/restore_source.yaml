@@ -23,8 +23,8 @@
   package: testing/incident
   test: TestRestoreReportsACorruptLastSegmentAsAGap
 - name: restore_needs_a_witness_of_each_partition
-  file: meta/archive_restore.go
-  text: 'cmp.Or(err, l.checkRecordsEmpty())'
+  file: meta/restore/archive.go
+  text: 'cmp.Or(err, a.checkRecordsEmpty())'
   replacement: 'cmp.Or(err)'
   package: testing/incident
   test: TestRestoreRefusesAClusterThatHasLostItsWrites

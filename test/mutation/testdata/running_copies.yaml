@@ -30,7 +30,7 @@
   test: TestApprovalOfALoneWitnessWaitsForTheOldPrimarysIsolation
 - name: approved_reader_awaits_unfenced_primary
   file: meta/planner/4_assemble.go
-  text: 'record.LastSeal().Approved && p.awaitUnfencedPrimary(record, complete)'
+  text: 'record.LastSeal().Approved && p.awaitUnfencedPrimary(record, p.shortage.complete)'
   replacement: 'false'
   package: testing/incident
   test: TestApprovalOfALoneWitnessWaitsForTheOldPrimarysIsolation
@@ -52,3 +52,45 @@
   replacement: ''
   package: testing/incident
   test: TestFetchedCheckpointIsNoHistoryUntilItsStateIsDurable
+- name: primary_without_holders_confirms_no_read
+  file: node/replica/reads.go
+  text: 'r.env.IsIsolated() || r.env.HasLostHolders()'
+  replacement: 'r.env.IsIsolated()'
+  package: testing/incident
+  test: TestFencedHoldersEndTheReadsOfARunningOriginal
+- name: backup_without_holders_confirms_no_read
+  file: node/replica/follower.go
+  text: 'prepare.Check > follower.next.Check && !r.env.HasLostHolders()'
+  replacement: 'prepare.Check > follower.next.Check'
+  package: testing/incident
+  test: TestFencedHoldersEndTheReadsOfARunningOriginal
+- name: fenced_holder_echoes_no_ping
+  file: node/marks/pings.go
+  text: 'held == nil || !held.isFenced'
+  replacement: 'held == nil || true'
+  package: testing/incident
+  test: TestFencedHoldersEndTheReadsOfARunningOriginal
+- name: restarted_holder_echoes_no_ping
+  file: node/mark_host.go
+  text: 'ping.HolderRun == n.identity.current.Run'
+  replacement: 'true'
+  package: testing/incident
+  test: TestRestartedHoldersEchoNoPing
+- name: opening_awaits_ping_timeout
+  file: meta/planner/5_open_leases.go
+  text: 'AddDrift(max(fencedAt, renewedAt), model.HolderPingTimeout)'
+  replacement: 'fencedAt'
+  package: testing/incident
+  test: TestFencedHoldersEndTheReadsOfARunningOriginal
+- name: opening_needs_two_fenced_holders
+  file: meta/markholders/evidence.go
+  text: 'holder.IsPinged && t.IsReached(holder.Grant) {'
+  replacement: 'holder.IsPinged && t.IsReached(holder.Grant) { times = append(times, 0);'
+  package: testing/incident
+  test: TestCopyOfARunningNodeEndsTheServiceOfItsWriteSet
+- name: upgrade_renews_unpinged_grants
+  file: meta/markholders/tracker.go
+  text: 'if index < 0 || '
+  replacement: 'if true || index < 0 || '
+  package: testing/incident
+  test: TestHoldersOfAnUpgradedClusterArePinged

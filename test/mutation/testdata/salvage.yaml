@@ -65,11 +65,11 @@
   package: testing/incident
   test: TestSalvageFromEntriesDoesNotUndoAnApproval
 - name: surplus_copy_follows_while_blocks_are_lost
-  file: meta/plan_learners.go
+  file: meta/reconfiguration/learners.go
   text: 'memberCount >= model.ReplicaCount && !hasLostBlocks'
   replacement: 'memberCount >= model.ReplicaCount && (hasLostBlocks || true)'
   package: testing/incident
-  test: TestReplacedCopySalvagesALostBlock
+  test: TestSurplusCopyFollowsWhileABlockIsLost
 - name: scrub_covers_offers
   file: node/replica/tables.go
   text: 'for _, pending := range r.listPendingManifests() {'
@@ -119,20 +119,20 @@
   package: testing/incident
   test: TestRestartAroundAnApprovalQuarantinesNothing
 - name: retirement_awaits_every_member
-  file: meta/plan_retirement.go
+  file: meta/reconfiguration/retirement.go
   text: 'isRunning && slices.ContainsFunc(next.Copies, isUnverified)'
   replacement: 'isRunning && !isUnverified(model.Copy{}) && len(state.verifiedBy) == 0'
   package: testing/incident
   test: TestIncident53EarlierVerificationDoesNotCount
 - name: retirement_awaits_a_verification
-  file: meta/plan_retirement.go
+  file: meta/reconfiguration/retirement.go
   text: 'holder.Role.IsMember() && !slices.Contains(state.verifiedBy, holder.Run)'
   replacement: 'false'
   package: testing/incident
   test: TestIncident53FormerCopyStaysUntilTheMembersHaveVerified
 - name: outdated_retirement_is_revoked
-  file: meta/plan_retirement.go
-  text: 'case !isSurplus && !l.isAbandoned(next.Partition, holder.Node) || !l.holdsRole(&holder):'
+  file: meta/reconfiguration/retirement.go
+  text: 'case !isSurplus && !e.isAbandoned(next.Partition, holder.Node) || !e.nodes.HoldsRole(&holder):'
   replacement: 'case false:'
   package: testing/incident
   test: TestIncident53OutdatedRetirementIsRevoked
@@ -150,14 +150,14 @@
   test: TestIncident53VerificationCoversTheLog
 - name: verification_reads_the_tables
   file: node/replica/verification.go
-  text: 'if !r.verification.Files[file.ID] &&'
-  replacement: 'if file.Size < 0 &&'
+  text: 'return !r.verification.Files[file.ID] &&'
+  replacement: 'return file.Size < 0 &&'
   package: testing/incident
   test: TestIncident53VerificationReadsTheDevice
 - name: decommissioned_copy_salvages
-  file: meta/plan.go
-  text: 'l.mayBeBackup(node) || l.hasLostBlocks(partition) &&'
-  replacement: 'l.mayBeBackup(node) &&'
+  file: meta/planner/roles.go
+  text: 'c.MayBeBackup(node) || hasLostBlocks &&'
+  replacement: 'c.MayBeBackup(node) &&'
   package: testing/incident
   test: TestDecommissionedCopyOfALostBlockIsQuarantined
 - name: fetched_tables_are_read_back
@@ -197,9 +197,9 @@
   package: testing/incident
   test: TestApprovedKeyStaysAbsentWithoutTheApprovedTables
 - name: flush_hides_an_inapplicable_deletion
-  file: storage/engine/deleted_keys.go
-  text: 'return missed.coversWrite(entry.Key, entry.Decree) })'
-  replacement: 'return false })'
+  file: storage/engine/missed_deletion.go
+  text: 'return !missed.coversWrite(operation.Key, decree)'
+  replacement: 'return true'
   package: testing/incident
   test: TestApprovedKeyStaysAbsentWithoutTheApprovedTables
 - name: last_repair_before_a_deletion

@@ -1,12 +1,12 @@
 # Guards of the bootstrap and of the rebuild's scheduler.
 - name: bootstrap_needs_every_node
-  file: meta/bootstrap.go
+  file: meta/bootstrap/bootstrapper.go
   text: 'silent := s.listSilent(file); len(silent) > 0'
   replacement: 'silent := s.listSilent(file); false'
   package: testing/incident
   test: TestIncident60BootstrapStoresNothingWithoutEveryNode
 - name: node_with_data_refuses_a_bootstrap
-  file: meta/bootstrap.go
+  file: meta/bootstrap/bootstrapper.go
   text: 'contents != ""'
   replacement: 'false'
   package: testing/incident
@@ -24,13 +24,13 @@
   package: testing/incident
   test: TestIncident61ExportGivesWhatTheTablesHold
 - name: partial_copy_is_reported_for_the_epoch
-  file: meta/plan_retirement.go
+  file: meta/reconfiguration/retirement.go
   text: ' && partial.Epoch == next.Epoch-1'
   replacement: ''
   package: testing/incident
   test: TestIncident53OutdatedReportOfAnEmptyCopyProvesNothing
 - name: partial_copy_with_files_is_verified
-  file: meta/plan_retirement.go
+  file: meta/reconfiguration/retirement.go
   text: 'areReported && len(files) == 0'
   replacement: 'areReported'
   package: testing/incident
@@ -42,19 +42,25 @@
   package: testing/incident
   test: TestIncident53FormerCopyStaysUntilTheMembersHaveVerified
 - name: target_keeps_room_for_live_writes
-  file: meta/rebuild/targets.go
-  text: '(n.StoredBytes+size)/growthDivisor+max(n.largestSize, size)'
-  replacement: 'n.StoredBytes/refillGrowthDivisor'
+  file: meta/rereplication/targets.go
+  text: 'computeSpareBytes(n.FreeBytes-n.IncomingBytes, n.StoredBytes-n.ReclaimableBytes, max(n.largestSize, size))'
+  replacement: 'n.FreeBytes-n.IncomingBytes-n.StoredBytes/refillGrowthDivisor'
   package: testing/incident
   test: TestIncident68RebuildLeavesTheSpaceThatLiveWritesNeed
+- name: dense_target_keeps_its_reserve
+  file: meta/rereplication/spare_space.go
+  text: 'minHeadroomDivisor = 6'
+  replacement: 'minHeadroomDivisor = 10'
+  package: meta/rereplication
+  test: TestDenseTargetKeepsMoreThanItsReserve
 - name: copy_is_judged_by_its_progress
-  file: meta/rebuild_progress.go
-  text: 'progress.isRunning() && l.now >= progress.getStallTime()'
+  file: meta/rereplication/progress.go
+  text: 'progress.isRunning() && s.leader.Now() >= progress.getStallTime()'
   replacement: 'false'
   package: testing/incident
   test: TestIncident70StalledCopyIsOvertaken
 - name: share_precedes_the_rack_rule
-  file: meta/rebuild/targets.go
+  file: meta/rereplication/targets.go
   text: 'toInteger(node.CopyCount >= node.maxCopyCount)'
   replacement: '0'
   package: testing/incident
@@ -72,19 +78,19 @@
   package: testing/incident
   test: TestEvidenceOfAStalledDiskIsRepeatedOnceItHasSynced
 - name: unlisted_copy_is_deleted
-  file: meta/rebuild_reports.go
-  text: 'l.noteUnlistedCopies(session, report.Held.Partitions)'
+  file: meta/rereplication/reports.go
+  text: 's.noteUnlistedCopies(known, report.Held.Partitions)'
   replacement: ''
   package: testing/incident
   test: TestDecommissionedNodeDeletesItsTables
 - name: unlisted_copy_awaits_verification
-  file: meta/plan_unlisted.go
+  file: meta/rereplication/unlisted.go
   text: 'next.Copies = append(next.Copies, model.Copy{Node: node})'
-  replacement: 'next.Copies = append(next.Copies, model.Copy{Node: node}); l.state.AssignRole(next, next.FindCopy(node), model.RoleRetired)'
+  replacement: 'next.Copies = append(next.Copies, model.Copy{Node: node}); s.state.AssignRole(next, next.FindCopy(node), model.RoleRetired)'
   package: testing/incident
   test: TestIncident53ReturningDecommissionedCopySuppliesABlockBeforeItsDeletion
 - name: large_copy_awaits_admission
-  file: meta/rebuild_plan.go
+  file: meta/rereplication/plan.go
   text: 'state.getMaxSize(next) > maxUnadmittedSize'
   replacement: 'state.getMaxSize(next) == math.MaxInt64'
   package: testing/incident

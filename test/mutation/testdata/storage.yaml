@@ -58,8 +58,8 @@
   test: TestDigestCoversEveryEarlierEntry
 - name: digest_of_block
   file: storage/table/verifier.go
-  text: 'digest != computeDigest(v.partition, v.descriptor.ID, block, data)'
-  replacement: 'digest != digest'
+  text: 'expected != computeDigest(v.partition, v.descriptor.ID, block, data)'
+  replacement: 'expected != expected'
   package: storage/transfer
   test: TestValidBlocksOfOtherOriginsAreRejected
   simulation: caught
@@ -107,8 +107,8 @@
   test: TestHeaderWithAnyFlippedByteIsInvalid
 - name: sync_log_commit
   file: storage/wal/commit.go
-  text: 'file.Sync()'
-  replacement: 'error(nil)'
+  text: 'return file.Sync()'
+  replacement: 'return nil'
   package: storage/wal
   test: TestPowerCutAtEveryStepLosesNoPreparedRecord
 - name: sync_log_rename

@@ -1,6 +1,6 @@
 - name: dead_partition_is_verified_without_a_request
   file: meta/leader.go
-  text: 'l.tickTableVerification()'
+  text: 'l.TickTableVerification()'
   replacement: ''
   package: testing/incident
   test: TestKeysReportedAsSafeAreReadableAfterTheApproval
@@ -17,7 +17,7 @@
   package: testing/incident
   test: TestUnverifiedReportCallsNoKeySafeAndCanBeApproved
 - name: early_approval_calls_no_key_safe
-  file: meta/diagnose.go
+  file: meta/diagnosis/surveyor.go
   text: 'if isVerifyingApprovedCopy(found) {'
   replacement: 'if false {'
   package: testing/incident
@@ -71,8 +71,8 @@
   package: testing/incident
   test: TestReportIsUnverifiedIfTheArchiveSuppliesData
 - name: approved_restore_is_unverified
-  file: meta/table_verification.go
-  text: 'found.decision.NeedsArchive() || '
+  file: meta/diagnosis/table_verification.go
+  text: 'found.Decision.NeedsArchive() || '
   replacement: ''
   package: testing/incident
   test: TestNoKeyIsSafeUntilAnApprovedRestoreHasReadItsTables

@@ -1,12 +1,12 @@
 - name: filter_segment_checksum
-  file: storage/table/filter.go
-  text: 'if err == nil && isSegmentValid'
-  replacement: 'if err == nil || isSegmentValid'
+  file: storage/table/filter_read.go
+  text: 'if !isSegmentValid(&h.descriptor,'
+  replacement: 'if false && !isSegmentValid(&h.descriptor,'
   package: storage/table
   test: TestDamagedFilterNeverHidesAKey
 - name: scan_page_is_bounded
   file: storage/table/scan.go
-  text: 'it.readCount-len(page.Keys) >= maxSkippedRecordCount'
+  text: 'it.readCount-len(page.Keys)-ownedCount >= maxSkippedRecordCount'
   replacement: 'false'
   package: storage/table
   test: TestPageOfDeletedKeysReadsABoundedPartOfTheTables
@@ -88,3 +88,15 @@
   replacement: 'if oldest[len(oldest)-1].ID.Part == 0 {'
   package: testing/incident
   test: TestDeletesFreeSpaceInAPartitionWithAGap
+- name: many_runs_end_no_absent_pin
+  file: node/checkpoint/pins.go
+  text: 'case known.phase == pinFetching && table.CountRuns'
+  replacement: 'case table.CountRuns'
+  package: testing/incident
+  test: TestReturningCopyMovesOnlyMissedBytesAfterManyFailovers
+- name: many_runs_narrow_an_absent_pin
+  file: node/checkpoint/pins.go
+  text: 'table.ListOldestRuns(known.manifest, keptRunCount)'
+  replacement: 'known.manifest.Files'
+  package: testing/incident
+  test: TestReturningCopyMovesOnlyMissedBytesAfterManyFailovers

@@ -23,13 +23,13 @@
   package: operator/cli
   test: TestIncident66DiagnosisWithoutEvidenceIsNoSuccess
 - name: approval_waits_for_deletion
-  file: meta/recover.go
-  text: 'l.checkApprovedBlocks(first, result, done)'
+  file: meta/lossapproval/recover.go
+  text: 'a.checkApprovedBlocks(first, result, done)'
   replacement: 'done(result, nil)'
   package: testing/incident
   test: TestIncident66ApprovalIsPendingUntilItsKeysAreAbsent
 - name: checkpoint_requires_every_primary
-  file: meta/tasks.go
+  file: meta/tasks/poller.go
   text: 'unflushedCount > 0 {'
   replacement: 'false {'
   package: testing/incident

@@ -78,7 +78,7 @@
   test: TestQuarantineItemDoesNotKeepADiskFull
 - name: read_only_run_needs_the_end_of_an_unchanged_log
   file: meta/state/generations.go
-  text: 'request.MinLastRunEnd >= n.UnchangedDisk.MinEnd'
-  replacement: 'request.MinLastRunEnd >= 1'
+  text: 'minLogEnd = continued.MinEnd'
+  replacement: ''
   package: testing/incident
   test: TestReadOnlyRunLetsNoShorterLogContinueAnUnstoredRun

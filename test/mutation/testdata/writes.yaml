@@ -92,8 +92,8 @@
   test: TestIncident56WriteThatAnApprovalMayHaveLostEndsUnknown
 - name: write_delete_sees_uncommitted
   file: kv/write.go
-  text: 'm.findNewestEntry(write.Entry.Key)'
-  replacement: 'm.findCommittedEntry(write.Entry.Key)'
+  text: 'm.findLoggedVersion(write.Entry.Key)'
+  replacement: 'm.findCommittedVersion(write.Entry.Key)'
   package: node/replica
   test: TestDeleteSeesTheUncommittedWritesBeforeIt
   simulation: caught

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/kv/transaction"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -35,7 +36,7 @@ type Cluster struct {
 	addresses []wire.NodeAddress
 
 	storeMutex sync.Mutex
-	store      []map[string][]byte
+	store      []*transaction.Memory
 	receipts   map[receiptKey]wire.Response
 	// lastAttempts holds the highest request ID of each write.
 	lastAttempts map[receiptKey]uint64
@@ -51,7 +52,7 @@ func Start(t testing.TB, partitionCount int) *Cluster {
 	}
 	for partition := range model.PartitionID(partitionCount) {
 		c.routes = append(c.routes, wire.Route{Partition: partition, State: wire.RouteWritable, Node: model.NodeID(partition % 3)})
-		c.store = append(c.store, map[string][]byte{})
+		c.store = append(c.store, &transaction.Memory{Records: map[string]transaction.Record{}})
 	}
 	for index := range 3 {
 		member, node := startMember(c, fmt.Sprint("m", index)), startNode(c, fmt.Sprint("n", index))
@@ -71,7 +72,7 @@ func Start(t testing.TB, partitionCount int) *Cluster {
 // FindKey returns a key of partition.
 func (c *Cluster) FindKey(partition model.PartitionID) []byte {
 	for index := 0; ; index++ {
-		if key := fmt.Append(nil, "key", index); model.PartitionForKey(key, c.Config.Partitions) == partition {
+		if key := fmt.Append(nil, "key", index); c.Config.GetKeyMap().FindPartition(key) == partition {
 			return key
 		}
 	}

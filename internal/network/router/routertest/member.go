@@ -28,6 +28,9 @@ func startMember(cluster *Cluster, name string) *Member {
 
 func (m *Member) serveSubscriber(conn *transport.Conn) {
 	message, err := conn.Receive()
+	if _, isList := message.(*model.MemberList); isList {
+		message, err = conn.Receive()
+	}
 	if err != nil {
 		return
 	}
@@ -40,7 +43,7 @@ func (m *Member) serveSubscriber(conn *transport.Conn) {
 		m.sendMessage(conn, &wire.Redirect{Leader: cluster.leader})
 	} else {
 		m.subscribers[conn] = leaderOnly
-		m.sendMessage(conn, &wire.RoutingReply{PartitionCount: len(cluster.routes), Nodes: cluster.addresses, Routes: cluster.routes})
+		m.sendMessage(conn, &wire.RoutingReply{PartitionCount: len(cluster.routes), KeyHash: cluster.Config.KeyHash, Nodes: cluster.addresses, Routes: cluster.routes})
 	}
 	cluster.mutex.Unlock()
 
@@ -113,7 +116,7 @@ func (c *Cluster) SetRoutes(routes []wire.Route, nodes ...wire.NodeAddress) {
 			continue
 		}
 		for conn := range member.subscribers {
-			member.sendMessage(conn, &wire.RoutingReply{PartitionCount: len(c.routes), Nodes: nodes, Routes: routes})
+			member.sendMessage(conn, &wire.RoutingReply{PartitionCount: len(c.routes), KeyHash: c.Config.KeyHash, Nodes: nodes, Routes: routes})
 		}
 	}
 }

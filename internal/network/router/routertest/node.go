@@ -1,11 +1,13 @@
 package routertest
 
 import (
-	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"sync/atomic"
 
+	"github.com/pinecrest-freight/salvor/internal/kv/command"
+	"github.com/pinecrest-freight/salvor/internal/kv/transaction"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
@@ -76,7 +78,7 @@ func (n *Node) serveClient(conn *transport.Conn) {
 
 // ApplyRequest runs request on the shared store. It applies a write once, and only before its deadline.
 func (c *Cluster) ApplyRequest(request *wire.Request) *wire.Response {
-	if request.Operation != wire.OperationScan && request.Partition != model.PartitionForKey(request.Key, len(c.store)) {
+	if request.Operation != wire.OperationScan && request.Partition != c.Config.GetKeyMap().FindPartition(request.Key) {
 		return &wire.Response{Status: wire.StatusInvalid, Detail: "key is not in the partition"}
 	}
 	c.storeMutex.Lock()
@@ -113,29 +115,52 @@ type receiptKey struct {
 
 func (c *Cluster) runRequest(request *wire.Request) *wire.Response {
 	partition := c.store[request.Partition]
-	value, isFound := partition[string(request.Key)]
+	record := partition.FindRecord(request.Key)
+	isFound, operation := record.Type != model.TypeNone, model.Operation{Key: request.Key}
 	switch request.Operation {
 	case wire.OperationGet:
-		return &wire.Response{Found: isFound, Value: value}
+		return &wire.Response{Found: isFound, Value: record.Value}
 	case wire.OperationExists:
 		return &wire.Response{Found: isFound}
 	case wire.OperationScan:
 		return scanPartition(partition, request)
+	case wire.OperationTransaction, wire.OperationQuery:
+		return c.runTransaction(partition, request)
 	case wire.OperationSet:
-		partition[string(request.Key)], isFound = bytes.Clone(request.Value), false
-	case wire.OperationDelete:
-		delete(partition, string(request.Key))
+		operation.Type, operation.Value, isFound = model.TypeString, request.Value, false
 	}
 	c.lastDecree++
+	if request.Operation == wire.OperationSet || request.Operation == wire.OperationDelete {
+		partition.ApplyOperation(operation, c.lastDecree)
+	}
 	return &wire.Response{Found: isFound, Ballot: Ballot, Decree: c.lastDecree}
 }
 
-func scanPartition(partition map[string][]byte, request *wire.Request) *wire.Response {
+// runTransaction ignores watches and idempotency IDs.
+func (c *Cluster) runTransaction(partition *transaction.Memory, request *wire.Request) *wire.Response {
+	var decoded model.Transaction
+	response := &wire.Response{}
+	err := cmp.Or(model.Decode(request.Value, &decoded), partition.Run(func(t *transaction.Transaction) {
+		t.Seed = decoded.Seed
+		response.Value = command.Execute(t, decoded.Commands, decoded.Protocol, nil)
+	}))
+	if err != nil {
+		return &wire.Response{Status: wire.StatusInvalid, Detail: err.Error()}
+	} else if request.Operation.IsWrite() {
+		c.lastDecree++
+		response.Ballot, response.Decree = Ballot, c.lastDecree
+	}
+	return response
+}
+
+func scanPartition(partition *transaction.Memory, request *wire.Request) *wire.Response {
 	if request.Limit < 1 || request.Limit > wire.MaxScanLimit {
 		return &wire.Response{Status: wire.StatusInvalid, Detail: "limit is out of range"}
 	}
 	response := &wire.Response{}
-	keys := slices.Sorted(maps.Keys(partition))
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(partition.Records)), func(key string) bool {
+		return partition.Records[key].Type == model.TypeNone || !model.IsUserKey([]byte(key))
+	})
 	first, _ := slices.BinarySearch(keys, string(request.Key))
 	for _, key := range keys[first:] {
 		if len(response.Keys) == request.Limit {

@@ -13,7 +13,7 @@ export function showConditions(conditions) {
   const groups = [...Map.groupBy(conditions, (condition) => condition.kind).values()];
   updateChildren(getElement("alarms"), groups.map(([first, ...others]) => {
     if (others.length === 0) return createElement("p", { className: first.severity }, ...renderCondition(first));
-    const summary = createElement("summary", {}, ...renderCondition(first), ` (and ${others.length} more)`);
+    const summary = createElement("summary", { id: `conditions-${first.kind}` }, ...renderCondition(first), ` (and ${others.length} more)`);
     return createElement("details", { className: first.severity }, summary, ...others.map((other) => createElement("div", {}, ...renderCondition(other))));
   }));
 }

@@ -3,10 +3,13 @@
 import { createCode, createElement, createParagraph, createTable, formatCount } from "./dom.js";
 
 /**
- * @typedef {{name: string, total: number}} Step
- * @typedef {{verdict: string, description: string, count: number, example: number}} Cause
+ * @typedef {{name: string, total: number, only_copies: number, saves_writes: number}} Step
+ * @typedef {{impact: string, reports: number, likely_lost: number, lost_blocks: number}} ImpactTotal
+ * @typedef {{id: number, impact: string, likely_lost: number, advice: string}} RankedReport
+ * @typedef {{cause: string, verdict: string, description: string, count: number, example: number}} Cause
  * @typedef {{causes: Cause[], power_on_racks: Step[], power_on_nodes: Step[], unprovable: number, unresponsive: string[] | null,
- *   provisional: boolean, plan_explanation: string, unverified: {reports: number}}} Triage
+ *   provisional: boolean, plan_explanation: string, unverified: {reports: number}, advice: string, keep_disks: string[],
+ *   impacts: ImpactTotal[] | null, reports: RankedReport[] | null}} Triage
  * @typedef {{label: string, text: string}} Fact
  * @typedef {{title: string, facts: Fact[], keys: string[] | null, key_ranges: {start: string, end: string}[] | null}} LossReport
  * @typedef {{node: string, ballot: number, committed: number, prepared: number, witness: boolean, tail_verified: boolean}} Survivor
@@ -27,32 +30,59 @@ export function renderTriage(triage) {
     return [createParagraph(warning || (triage.provisional ? provisionalServiceText : "No partition is dead or damaged.")), time];
   }
   const rows = triage.causes.map((cause) => [
-    formatCount(cause.count), cause.verdict, cause.description, createElement("a", { href: `#${cause.example}` }, String(cause.example)),
+    formatCount(cause.count), cause.verdict, cause.description, createElement("a", { id: `example-${cause.cause}`, href: `#${cause.example}` }, String(cause.example)),
   ]);
   const content = [createTable(["Count", "Verdict", "Cause", "Example"], rows)];
   if (triage.unverified.reports > 0) {
     content.push(createParagraph(`Loss reports with UNVERIFIED tables: ${formatCount(triage.unverified.reports)}. Keep the other disks.`));
   }
   if (triage.power_on_nodes.length > 0) {
-    content.push(
+    content.unshift(
       createElement("h3", {}, triage.plan_explanation),
-      createElement("p", { className: "muted" }, "In parentheses: the partitions proven so far."),
-      renderPlan("Racks", triage.power_on_racks),
-      renderPlan("Or nodes", triage.power_on_nodes),
+      createElement("p", { className: "muted" }, "In parentheses: the partitions proven so far, and what the step saves."),
+      renderList("Racks", triage.power_on_racks.map(formatStep)),
+      renderList("Or nodes", triage.power_on_nodes.map(formatStep)),
     );
   }
+  if (triage.advice) content.push(createParagraph(triage.advice));
+  if (triage.keep_disks.length > 0) content.push(renderList("Keep the disks of", triage.keep_disks));
   if (triage.unprovable > 0) content.push(createParagraph(`${formatCount(triage.unprovable)} may need an approval.`));
   if (triage.provisional) content.unshift(createElement("p", { className: "provisional" }, provisionalText));
   if (warning) content.push(createParagraph(warning));
-  return [...content, time];
+  return [...content, ...renderRanking(triage.impacts ?? [], triage.reports ?? []), time];
 }
 
-/** @param {string} label @param {Step[]} steps @returns {HTMLElement} */
-function renderPlan(label, steps) {
-  const texts = steps.map((step) => `${step.name} (${formatCount(step.total)})`);
-  const listed = `${label}: ${texts.splice(0, maxListedSteps).join(", ")}`;
-  if (texts.length === 0) return createParagraph(listed);
-  return createElement("details", {}, createElement("summary", {}, `${listed}, and ${texts.length} more`), texts.join(", "));
+/** @param {Step} step @returns {string} */
+function formatStep(step) {
+  const facts = [formatCount(step.total)];
+  if (step.only_copies > 0) facts.push(`${formatCount(step.only_copies)} only ${step.only_copies === 1 ? "copy" : "copies"}`);
+  if (step.saves_writes > 0) facts.push(`${formatCount(step.saves_writes)} writes`);
+  return `${step.name} (${facts.join("; ")})`;
+}
+
+/** @param {string} label @param {string[]} texts @returns {HTMLElement} */
+function renderList(label, texts) {
+  const listed = `${label}: ${texts.slice(0, maxListedSteps).join(", ")}`;
+  const others = texts.slice(maxListedSteps);
+  if (others.length === 0) return createParagraph(listed);
+  const summary = createElement("summary", { id: `list-${label.replaceAll(" ", "-")}` }, `${listed}, and ${others.length} more`);
+  return createElement("details", {}, summary, others.join(", "));
+}
+
+/** @param {ImpactTotal[]} impacts @param {RankedReport[]} reports @returns {HTMLElement[]} */
+function renderRanking(impacts, reports) {
+  if (reports.length === 0) return [];
+  const totals = impacts.map((total) => [total.impact, ...[total.reports, total.likely_lost, total.lost_blocks].map(formatCount)]);
+  const rows = reports.map((report) => [
+    createElement("a", { id: `report-${report.id}`, href: `#${report.id}` }, String(report.id)), report.impact, formatCount(report.likely_lost),
+    report.advice, createCode(`salvor diagnose --partition ${report.id}`),
+  ]);
+  return [
+    createElement("div", { className: "loss" }, createElement("h3", {}, "Loss reports, worst first"),
+      createTable(["Impact", "Reports", "Likely lost writes", "Lost blocks"], totals),
+      createParagraph(`The worst ${formatCount(rows.length)} follow. For all, with their approval commands, run `, createCode("salvor diagnose --csv"))),
+    createElement("div", { className: "loss", id: "ranking" }, createTable(["Partition", "Impact", "Likely lost", "Advice", "Command"], rows)),
+  ];
 }
 
 /** @param {PartitionDetail} detail @returns {Node[]} */

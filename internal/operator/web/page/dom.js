@@ -41,6 +41,7 @@ export function formatCount(count) {
 /** Keeps the unchanged children, and with them the user's selection, scroll position and open details. @param {HTMLElement} parent @param {Node[]} content */
 export function updateChildren(parent, content) {
   const shown = [...parent.childNodes];
+  const focusedId = getFocusedId(parent);
   content.forEach((node, index) => {
     const previous = shown[index];
     if (node instanceof HTMLDetailsElement && previous instanceof HTMLDetailsElement) node.open = previous.open;
@@ -48,4 +49,15 @@ export function updateChildren(parent, content) {
     else if (!node.isEqualNode(previous)) previous.replaceWith(node);
   });
   for (const node of shown.slice(content.length)) node.remove();
+  restoreFocus(focusedId);
+}
+
+/** @param {HTMLElement} parent @returns {string} The ID of the focused descendant, or "". */
+export function getFocusedId(parent) {
+  return parent.contains(document.activeElement) ? (document.activeElement?.id ?? "") : "";
+}
+
+/** Focuses the successor of a removed element, unless the user has moved the focus since. @param {string} id */
+export function restoreFocus(id) {
+  if (id && document.activeElement === document.body) document.getElementById(id)?.focus();
 }

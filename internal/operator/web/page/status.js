@@ -6,8 +6,9 @@ import { stateNames } from "./map.js";
  * @typedef {{name: string, rack: string, alive: boolean, decommissioned: boolean, draining: boolean, table_bytes: number,
  *   free_bytes: number}} NodeStatus
  * @typedef {{bytes_remaining: number, bytes_copied: number, paused: boolean, bytes_per_second: number,
- *   estimated_seconds: number, limiting_node: string, live_p99_ms: number, missing_bytes: number, spare_bytes: number}} Rebuild
- * @typedef {{name: string, alive: boolean, zone?: string, rack?: string, address: string}} MetaStatus
+ *   estimated_seconds: number, limiting_node: string, live_p99_ms: number, missing_bytes: number, spare_bytes: number,
+ *   waits: {description: string}[] | null}} Rebuild
+ * @typedef {{name: string, role: string, alive: boolean, zone?: string, rack?: string, address: string}} MetaStatus
  * @typedef {{leader: string, provisional: boolean, metas: MetaStatus[] | null, nodes: NodeStatus[], partitions: Record<string, number>, rebuild: Rebuild,
  *   conditions: import("./conditions.js").Condition[]}} Status
  */
@@ -18,9 +19,7 @@ const samples = [];
 
 /** @param {Status} status */
 export function showStatus(status) {
-  getElement("counts").replaceChildren(
-    ...stateNames.map((name) => createElement("span", { className: name }, `${formatCount(status.partitions[name])} ${name.replace("_", "-")}`)),
-  );
+  showCounts(status.partitions);
   getElement("updated").textContent = `${status.provisional ? "PROVISIONAL: no metadata leader" : `Metadata leader ${status.leader}`}, updated ${new Date().toISOString().slice(11, 19)} UTC`;
   showMembers(status.metas ?? []);
   showRacks(status.nodes, new Map(status.conditions.toReversed().map(({ subject, cause }) => [subject, cause])));
@@ -28,11 +27,21 @@ export function showStatus(status) {
   showRebuild(status.rebuild);
 }
 
+/** A damaged partition also has one of the four states. @param {Record<string, number>} counts */
+function showCounts(counts) {
+  const states = stateNames.filter((name) => name !== "damaged");
+  getElement("counts").replaceChildren(
+    createElement("b", {}, `${formatCount(states.reduce((total, name) => total + counts[name], 0))} partitions: `),
+    ...states.map((name) => createElement("span", { className: name }, `${formatCount(counts[name])} ${name.replace("_", "-")}`)),
+    createElement("span", { className: "damaged" }, `among them ${formatCount(counts.damaged)} damaged`),
+  );
+}
+
 /** @param {MetaStatus[]} members */
 function showMembers(members) {
   getElement("members").replaceChildren(...members.map((member) => createElement("div", {},
     createElement("span", { className: `member ${member.alive ? "healthy" : "dead"}` }, member.name),
-    ` ${[member.alive ? "alive" : "down", member.zone, member.rack, member.address].filter(Boolean).join(", ")}`)));
+    ` ${[member.role, member.alive ? "alive" : "down", member.zone, member.rack, member.address].filter(Boolean).join(", ")}`)));
 }
 
 /** @param {NodeStatus} node @param {boolean} hasCondition @returns {string} */
@@ -60,8 +69,8 @@ function showRacks(nodes, causes) {
 function showDiskSpace({ nodes, rebuild, provisional }) {
   const live = nodes.filter((node) => node.alive).toSorted((a, b) => a.free_bytes - b.free_bytes);
   if (provisional || live.length === 0) return getElement("space").replaceChildren();
-  const summary = createElement("summary", {}, `Least free space: ${formatBytes(live[0].free_bytes)} on ${live[0].name}. ` +
-    `Missing copies: ${formatBytes(rebuild.missing_bytes)}, with room for ${formatBytes(rebuild.spare_bytes)}.`);
+  const summary = createElement("summary", { id: "space-summary" }, `Least free space: ${formatBytes(live[0].free_bytes)} on ${live[0].name}. ` +
+    `Copies without a node: ${formatBytes(rebuild.missing_bytes)}, with room for ${formatBytes(rebuild.spare_bytes)}.`);
   const rows = live.map((node) => [node.name, formatBytes(node.table_bytes), formatBytes(node.free_bytes)]);
   updateChildren(getElement("space"), [createElement("details", {}, summary, createTable(["Node", "Tables", "Free"], rows))]);
 }
@@ -69,11 +78,13 @@ function showDiskSpace({ nodes, rebuild, provisional }) {
 /** @param {Rebuild} rebuild */
 function showRebuild(rebuild) {
   if (samples.push(rebuild) > maxSampleCount) samples.shift();
-  const facts = [`${formatBytes(rebuild.bytes_remaining)} remaining`, `${formatBytes(rebuild.bytes_copied)} copied`];
+  const parts = `${formatBytes(rebuild.bytes_remaining)} in progress, ${formatBytes(rebuild.missing_bytes)} without a node`;
+  const facts = [`${formatBytes(rebuild.bytes_remaining + rebuild.missing_bytes)} to three copies (${parts})`, `${formatBytes(rebuild.bytes_copied)} copied`];
   if (rebuild.paused) facts.push("PAUSED");
   if (rebuild.bytes_per_second > 0) facts.push(`${formatBytes(rebuild.bytes_per_second)}/s`);
   if (rebuild.estimated_seconds > 0) facts.push(`about ${Math.ceil(rebuild.estimated_seconds)} s left, limited by ${rebuild.limiting_node}`);
   getElement("rebuild").textContent = facts.join(", ");
+  getElement("waits").replaceChildren(...(rebuild.waits ?? []).map((wait) => createElement("p", {}, `Waiting partitions: ${wait.description}.`)));
   const latencies = samples.map((sample) => sample.live_p99_ms);
   getElement("latency").textContent =
     rebuild.live_p99_ms > 0 ? `Write p99 ${rebuild.live_p99_ms.toFixed(1)} ms, peak ${Math.max(...latencies).toFixed(1)} ms` : "Write p99: no recent writes";

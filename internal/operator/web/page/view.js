@@ -1,5 +1,5 @@
 // @ts-check
-import { createElement, createParagraph, updateChildren } from "./dom.js";
+import { createElement, createParagraph, getFocusedId, restoreFocus, updateChildren } from "./dom.js";
 
 const requestTimeoutMs = 20_000;
 
@@ -17,6 +17,8 @@ export async function fetchDocument(query, ...signals) {
 export class View {
   /** @type {AbortController | null} */
   #request = null;
+  /** The ID of the element that had the focus when the view became out of date. */
+  #focusedId = "";
   /** The time at which the last request ended, and its duration. */
   endedAt = 0;
   durationMs = 0;
@@ -53,12 +55,15 @@ export class View {
   #showContent(content) {
     this.element.querySelector(".outdated-notice")?.remove();
     updateChildren(this.element, content);
+    restoreFocus(this.#focusedId);
+    this.#focusedId = "";
     this.element.className = "";
     this.isCurrent = true;
   }
 
   /** Removes the loss reports, on which an operator might act, and dims the rest. @param {string} reason */
   markOutdated(reason) {
+    this.#focusedId = getFocusedId(this.element) || this.#focusedId;
     for (const node of this.element.querySelectorAll(".loss, .outdated-notice")) node.remove();
     this.element.prepend(createElement("p", { className: "outdated-notice" }, `Out of date. ${reason}`));
     this.element.className = "outdated";

@@ -6,7 +6,7 @@ cluster:
   zones: 3
   partitions: 48
   # Small sizes put flushes, compactions and log reclamation among the faults.
-  settings: {log_size: 32MiB, memory_table_size: 1MiB, mark_holders: 3, archive_retention: 10s}
+  settings: {log_size: 32MiB, memory_table_size: 1MiB, archive_retention: 10s}
 archive: true
 load: {rate: 2500, keys: 2000, read_share: 0.5, delete_share: 0.05, conditional_share: 0.2, timeout: 3s}
 steps:

@@ -1,6 +1,7 @@
 # Two of three racks are destroyed, and the third has bad table sectors. No key that a report called safe may be lost or unreadable.
+# With more racks, remote marks would leave nothing to approve.
 version: 1
-cluster: {nodes: 3, racks: 3, partitions: 8, settings: {isolation_timeout: 5s}}
+cluster: {nodes: 3, racks: 3, partitions: 8, settings: {isolation_timeout: 5s, mark_holders: 0}}
 load: {rate: 500, keys: 20000}
 timeout: 2m
 steps:

@@ -1,0 +1,405 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/kv/command"
+	"github.com/pinecrest-freight/salvor/internal/kv/transaction"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// The entry of a replay also puts these records for each of its keys. They are of model.TypeOutcome and never expire. A name is
+// model.ReservedKeyPart, the record's kind, the branch and a decree. A value is a list of 8-byte numbers.
+//
+//	recordLost    the lost decree     nothing
+//	recordOrigin  the entry's decree  the lost decree; 1 if the key was unchanged; the hash of each element name that includes a later write
+//	recordCopy    0                   the lost decree of the last counter that was copied from a checkpoint
+//	recordEntry   0                   the lowest lost decree that has been replayed from a log entry since the approval
+const (
+	recordLost   = 'l'
+	recordOrigin = 'o'
+	recordCopy   = 'c'
+	recordEntry  = 'e'
+)
+
+// replayRecords holds the records that a run adds to its entry, each table key once.
+type replayRecords struct {
+	operations []model.Operation
+	indexes    map[string]int
+}
+
+func (r *replayRecords) putRecord(operation model.Operation) {
+	if index, isKnown := r.indexes[string(operation.Key)]; isKnown {
+		r.operations[index] = operation
+		return
+	} else if r.indexes == nil {
+		r.indexes = map[string]int{}
+	}
+	r.indexes[string(operation.Key)], r.operations = len(r.operations), append(r.operations, operation)
+}
+
+// replayedKey is the state of one key of a replay before its commands.
+type replayedKey struct {
+	name []byte
+	table.Version
+	isUnchanged bool
+	// isSkipped is set once an assignment of the whole key has been omitted.
+	isSkipped bool
+	// mergedNames holds the hashes for recordOrigin.
+	mergedNames []uint64
+	hasCounter  bool
+}
+
+// replayRun decides one model.Replay.
+type replayRun struct {
+	*runner
+	*model.Replay
+	keys       []*replayedKey
+	keysByName map[string]*replayedKey
+	// resendDecree is that of the application's resend, which then counts as the replay.
+	resendDecree model.Decree
+}
+
+var errNoReplay = errors.New("a part of a replay is no replay")
+
+// executeReplay is executeCommands for a replay. A query only reports the results.
+func (r *runner) executeReplay(write *Write, response *wire.Response) bool {
+	first, refusal, hasRecords := r.request, model.ReplayApplied, false
+	for index, part := range slices.Concat([]model.ReplayPart{{Key: write.Entry.Key}}, first.Replay.Following) {
+		if index > 0 {
+			r.request = model.Transaction{}
+			if err := model.Decode(part.Transaction, &r.request); err != nil || r.request.Replay == nil {
+				r.view.Fail(cmp.Or(err, errNoReplay))
+				break
+			}
+		}
+		run := replayRun{runner: r, Replay: r.request.Replay, keysByName: map[string]*replayedKey{}}
+		result := run.applyTransaction(part.Key)
+		if r.replies = append(r.replies, byte(result)); result >= model.ReplayWithheld {
+			refusal = result
+		} else if result <= model.ReplayMerged || result == model.ReplayResent && run.Mode != model.ReplayLookup {
+			run.addRecords(part.Key, result)
+			hasRecords = true
+		}
+	}
+	r.request = first
+	for index, result := range r.replies {
+		if refusal != model.ReplayApplied && model.ReplayResult(result) != model.ReplayRepeated && model.ReplayResult(result) != model.ReplayResent {
+			r.replies[index] = byte(refusal)
+		}
+	}
+	if write.operation == wire.OperationQuery || refusal != model.ReplayApplied || !hasRecords {
+		response.Value = bytes.Clone(r.replies)
+		return false
+	}
+	return true
+}
+
+func (r *replayRun) applyTransaction(scopeKey []byte) model.ReplayResult {
+	names, _, err := command.ListKeys(&r.request, [][]byte{scopeKey})
+	for _, guard := range r.Guards {
+		names = append(names, guard.Key)
+	}
+	for _, name := range names {
+		r.view.OpenKey(name)
+	}
+	if r.view.Fail(err); r.view.GetError() != nil {
+		return model.ReplayFailedCommand
+	}
+	isRepeated := false
+	for _, name := range names {
+		if r.keysByName[string(name)] == nil {
+			key := &replayedKey{name: name, Version: r.source.findKeyVersion(name)}
+			origin, isEarlier := r.findOrigin(name, key.Decree)
+			key.isUnchanged = isEarlier && (origin == nil || origin[0] == 1)
+			r.keys, r.keysByName[string(name)] = append(r.keys, key), key
+			isRepeated = r.findRecord(name, recordLost, r.Decree).Exists || isRepeated
+		}
+	}
+	if isRepeated {
+		return model.ReplayRepeated
+	}
+	commands, result := r.selectCommands()
+	// A resend repeats one transaction, and the records of a copy may have the effects of several.
+	isRefusedCopy := r.IsCopy && result > model.ReplayWithheld && result != model.ReplayExpiredID
+	if len(r.Outcome) >= outcomeHeaderSize && !isRefusedCopy {
+		if stored := r.findOwnedRecord(r.formatOutcomeKey(scopeKey)); bytes.HasPrefix(stored.Value, r.Outcome[:8]) {
+			r.resendDecree = stored.Decree
+			return model.ReplayResent
+		} else if stored.Exists {
+			return model.ReplayReusedID
+		}
+	}
+	if result > model.ReplayMerged {
+		return result
+	}
+	r.view.Seed = r.request.Seed
+	replies := command.Execute(&r.view, commands, r.request.Protocol, nil)
+	if command.HasError(replies) {
+		return model.ReplayFailedCommand
+	} else if r.hasExpiredInput(commands, replies) {
+		return model.ReplayReplacedKey
+	}
+	return result
+}
+
+// hasExpiredInput reports whether a write has found no key where its first run found one.
+func (r *replayRun) hasExpiredInput(commands [][][]byte, replies []byte) bool {
+	if r.ResultHash == 0 || r.HasGap || slices.ContainsFunc(r.keys, func(key *replayedKey) bool { return !key.isUnchanged }) {
+		return false
+	}
+	hash, isDependent := uint64(1), false
+	for _, words := range commands {
+		var reply []byte
+		reply, replies = command.CutReplies(replies, 1)
+		hash += command.HashCumulativeReply(words, reply)
+		for _, change := range command.SplitChanges(words) {
+			isDependent = isDependent || change.Effect == command.EffectDependent
+			if name := change.Words[1]; change.Effect == command.EffectExpiry && string(reply) == ":0\r\n" &&
+				!r.keysByName[string(name)].Exists && r.view.OpenKey(name).GetType() == model.TypeNone {
+				return true
+			}
+		}
+	}
+	return hash != r.ResultHash && slices.ContainsFunc(r.keys, func(key *replayedKey) bool {
+		return !key.Exists && (isDependent || r.view.OpenKey(key.name).GetType() == model.TypeString)
+	})
+}
+
+func (r *replayRun) formatRecordKey(key []byte, kind byte, decree model.Decree) []byte {
+	name := append(append(model.AppendElementPrefix(nil, key, 0), model.ReservedKeyPart...), kind)
+	return binary.AppendUvarint(binary.AppendUvarint(name, uint64(r.Branch)), uint64(decree))
+}
+
+func (r *replayRun) findRecord(key []byte, kind byte, decree model.Decree) table.Version {
+	tableKey := r.formatRecordKey(key, kind, decree)
+	if index, isAdded := r.replayRecords.indexes[string(tableKey)]; isAdded {
+		return table.NewVersion(r.replayRecords.operations[index], 0)
+	}
+	return r.findOwnedRecord(tableKey)
+}
+
+func decodeNumbers(value []byte) (numbers []uint64) {
+	for ; len(value) >= 8; value = value[8:] {
+		numbers = append(numbers, binary.LittleEndian.Uint64(value))
+	}
+	return numbers
+}
+
+// findOrigin reports whether the write of key at decree precedes the lost transaction, or is the replay of one that does. For
+// a replay, origin is its recordOrigin without the lost decree.
+func (r *replayRun) findOrigin(key []byte, decree model.Decree) (origin []uint64, isEarlier bool) {
+	if decree <= r.Since {
+		return nil, true
+	}
+	if numbers := decodeNumbers(r.findRecord(key, recordOrigin, decree).Value); len(numbers) >= 2 {
+		return numbers[1:], model.Decree(numbers[0]) < r.Decree
+	}
+	return nil, false
+}
+
+// repeatsEarlierWrite reports whether the write of key at decree is the replay or the resend of a transaction below lostDecree.
+func (r *replayRun) repeatsEarlierWrite(key *replayedKey, decree, lostDecree model.Decree) bool {
+	return slices.ContainsFunc(r.keys, func(owner *replayedKey) bool {
+		if owner != key && !r.IsCopy { // As in findLaterWrite, another key of a copy may own the record.
+			return false
+		}
+		numbers := decodeNumbers(r.findRecord(owner.name, recordOrigin, decree).Value)
+		return len(numbers) > 0 && model.Decree(numbers[0]) < lostDecree
+	})
+}
+
+// hasOlderContent reports whether a changed key holds a kept collection, or was last written for an earlier lost transaction.
+// No later write has then superseded an assignment of the whole key.
+func (r *replayRun) hasOlderContent(key *replayedKey) bool {
+	incarnation := model.GetIncarnation(key.Type, key.Value)
+	return key.Exists && incarnation != 0 && incarnation <= r.Since || r.repeatsEarlierWrite(key, key.Decree, r.Decree)
+}
+
+func (r *replayRun) findElement(key *replayedKey, name []byte) table.Version {
+	incarnation := model.GetIncarnation(key.Type, key.Value)
+	if incarnation == 0 {
+		return table.Version{}
+	}
+	collection := transaction.Collection{Owner: key.name, Prefix: model.AppendElementPrefix(nil, key.name, incarnation), Incarnation: incarnation}
+	return r.source.findElementVersion(collection, name)
+}
+
+// findLaterWrite reports whether the key or element of change has been written since, and whether that is only a bound.
+func (r *replayRun) findLaterWrite(key *replayedKey, change *command.Change, isCounter bool) (isChanged, isUncertain bool) {
+	if key.isUnchanged || change.ElementName == nil {
+		return !key.isUnchanged, !key.isUnchanged && key.IsDecreeBound
+	}
+	element := r.findElement(key, change.ElementName)
+	origin, isEarlier := r.findOrigin(key.name, element.Decree)
+	// The resend of a copy is recorded only for the keys of which the checkpoint has kept a record at its decree.
+	for index := 0; r.IsCopy && origin == nil && !isEarlier && index < len(r.keys); index++ {
+		origin, isEarlier = r.findOrigin(r.keys[index].name, element.Decree)
+	}
+	isChanged = !isEarlier || origin != nil && (isCounter || slices.Contains(origin[1:], model.HashElementName(change.ElementName)))
+	return isChanged, isChanged && element.IsDecreeBound
+}
+
+// selectCommands returns the commands that no later write has superseded, unless the result refuses the transaction.
+func (r *replayRun) selectCommands() (commands [][][]byte, result model.ReplayResult) {
+	if r.Mode == model.ReplayLookup {
+		return nil, model.ReplayWithheld
+	}
+	isChanged := slices.ContainsFunc(r.keys, func(key *replayedKey) bool { return !key.isUnchanged })
+	isDependent, isOverwritten, refusal := len(r.request.Watches) > 0, false, r.checkGuards()
+	counterIndexes := r.CounterIndexes
+	for index, words := range r.request.Commands {
+		isCounter := len(counterIndexes) > 0 && counterIndexes[0] == index
+		if isCounter {
+			counterIndexes = counterIndexes[1:]
+		}
+		for _, change := range command.SplitChanges(words) {
+			isDependent = isDependent || change.Effect == command.EffectDependent
+			switch changeResult := r.checkChange(&change, isCounter); changeResult {
+			case model.ReplayApplied:
+				commands = append(commands, change.Words)
+			case model.ReplayOverwritten:
+				if isOverwritten = true; change.Effect != command.EffectExpiry {
+					result = model.ReplayMerged
+				}
+			case model.ReplayChangedCounter:
+				return nil, changeResult
+			default:
+				refusal = changeResult
+			}
+		}
+	}
+	switch {
+	case isChanged && r.Mode == model.ReplayExact:
+		return nil, model.ReplayWithheld
+	case isChanged && isDependent:
+		return nil, model.ReplayChangedInput
+	case r.HasGap && isDependent:
+		return nil, model.ReplayMissingInput
+	case isOverwritten && len(commands) == 0 && refusal == model.ReplayApplied:
+		return nil, model.ReplayOverwritten
+	case isChanged && r.ResendExpiry != 0 && r.source.HasPassed(r.ResendExpiry):
+		return nil, model.ReplayExpiredID
+	}
+	return commands, max(result, refusal)
+}
+
+// checkChange returns model.ReplayApplied, model.ReplayOverwritten or a refusal.
+func (r *replayRun) checkChange(change *command.Change, isCounter bool) model.ReplayResult {
+	key := r.keysByName[string(change.Words[1])]
+	isChanged, isUncertain := r.findLaterWrite(key, change, isCounter)
+	isWholeKey := change.Effect == command.EffectExpiry || change.Effect == command.EffectAssignment && change.ElementName == nil
+	key.hasCounter = key.hasCounter || isCounter
+	switch {
+	case isCounter && isChanged:
+		return model.ReplayChangedCounter
+	case isUncertain && change.Effect == command.EffectAssignment:
+		return model.ReplayUnknownDelete
+	case isWholeKey && isChanged && change.Effect == command.EffectAssignment && r.hasOlderContent(key):
+		return model.ReplayNotSuperseded
+	case isWholeKey && isChanged:
+		key.isSkipped = key.isSkipped || change.Effect == command.EffectAssignment
+		return model.ReplayOverwritten
+	case key.isSkipped || !key.isUnchanged && !key.Exists:
+		return model.ReplayReplacedKey
+	case isChanged && change.Effect == command.EffectAssignment:
+		return model.ReplayOverwritten
+	case change.Effect != command.EffectIncrement:
+		return model.ReplayApplied
+	}
+	if copied := decodeNumbers(r.findRecord(key.name, recordCopy, 0).Value); len(copied) > 0 && r.Decree <= model.Decree(copied[0]) {
+		return model.ReplayCopiedCounter
+	}
+	if isChanged && change.ElementName != nil {
+		key.mergedNames = append(key.mergedNames, model.HashElementName(change.ElementName))
+	}
+	return model.ReplayApplied
+}
+
+// checkGuards returns model.ReplayApplied if each collection is the one that the lost transaction has written.
+func (r *replayRun) checkGuards() model.ReplayResult {
+	for _, guard := range r.Guards {
+		key := r.keysByName[string(guard.Key)]
+		incarnation := model.GetIncarnation(key.Type, key.Value)
+		isOlder := incarnation != 0 && incarnation <= r.Since
+		if guard.Incarnation != 0 && incarnation != guard.Incarnation || guard.Incarnation == 0 && isOlder && (r.IsCopy || !key.isUnchanged) {
+			return model.ReplayReplacedKey
+		}
+		// A copy adds to the kept state. The lost writes that it stands for may have undone a replayed entry.
+		if r.IsCopy && r.followsReplayedEntry(key) {
+			return model.ReplayFollowsEntry
+		}
+		// A checkpoint has no record of the lost write that has removed what a resend has created again.
+		if r.IsCopy && incarnation > r.Since &&
+			(r.repeatsEarlierWrite(key, incarnation, guard.LostIncarnation) || r.repeatsEarlierWrite(key, key.Decree, guard.LostIncarnation)) {
+			return model.ReplayNotSuperseded
+		}
+		if guard.Incarnation == 0 && incarnation > r.Since {
+			header, _ := model.DecodeCollectionHeader(key.Value) // It has an incarnation.
+			if _, isEarlier := r.findOrigin(key.name, header.ClearedAt); !isEarlier {
+				return model.ReplayReplacedKey
+			}
+		}
+		for _, name := range guard.AbsentNames {
+			if element := r.findElement(key, name); element.Exists && element.Decree <= r.Since {
+				return model.ReplayRemovedElement
+			}
+		}
+	}
+	return model.ReplayApplied
+}
+
+// followsReplayedEntry reports whether an earlier lost log entry of key has been replayed since the approval.
+func (r *replayRun) followsReplayedEntry(key *replayedKey) bool {
+	record := r.findRecord(key.name, recordEntry, 0)
+	lost := decodeNumbers(record.Value)
+	return len(lost) > 0 && record.Decree > r.Since && model.Decree(lost[0]) < r.Decree
+}
+
+// addRecords also stores the idempotency ID, so a later resend by the application gets the replies of the lost transaction.
+func (r *replayRun) addRecords(scopeKey []byte, result model.ReplayResult) {
+	if len(r.Outcome) >= outcomeHeaderSize && result != model.ReplayResent {
+		outcome := r.newOutcome(scopeKey, binary.LittleEndian.Uint64(r.Outcome), r.Outcome[outcomeHeaderSize:])
+		outcome.Key = bytes.Clone(outcome.Key)
+		r.replayRecords.putRecord(outcome)
+	}
+	addRecord := func(key *replayedKey, kind byte, decree model.Decree, numbers ...uint64) {
+		value, _ := binary.Append(nil, binary.LittleEndian, numbers) // The type has a fixed size.
+		r.replayRecords.putRecord(model.Operation{Key: r.formatRecordKey(key.name, kind, decree), Value: value, Type: model.TypeOutcome})
+	}
+	for _, key := range r.keys {
+		addRecord(key, recordLost, r.Decree)
+		origin := []uint64{uint64(r.Decree), 0}
+		if result == model.ReplayResent {
+			if !r.findRecord(key.name, recordOrigin, r.resendDecree).Exists {
+				addRecord(key, recordOrigin, r.resendDecree, append(origin, key.mergedNames...)...)
+			}
+			continue
+		}
+		if key.isUnchanged {
+			origin[1] = 1
+		}
+		if !r.IsCopy && !r.followsReplayedEntry(key) {
+			addRecord(key, recordEntry, 0, uint64(r.Decree))
+		}
+		if addRecord(key, recordOrigin, r.source.machine.log.GetNextDecree(), append(origin, key.mergedNames...)...); key.hasCounter {
+			addRecord(key, recordCopy, 0, uint64(r.Decree))
+		}
+	}
+}
+
+// appendReplayRecords completes the entry of a replay.
+func (r *runner) appendReplayRecords(scopeKey []byte) {
+	if len(r.keys) == 0 {
+		r.keys = model.AppendSized(r.keys, scopeKey)
+	}
+	for _, operation := range r.replayRecords.operations {
+		r.content = operation.Append(r.content, nil)
+	}
+}

@@ -1,0 +1,148 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+
+	"github.com/pinecrest-freight/salvor/internal/kv/transaction"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+var errTimeNotAgreed = errors.New("too few wall clocks agree on the time for a relative expiry")
+
+// source is the transaction.Source of one run: the state at the end of the log, from memory alone. What that lacks is noted in
+// reads, and reads as absent.
+type source struct {
+	machine *Machine
+	// entries is the log, and index covers all of it.
+	entries []model.Entry
+	index   *transactionIndex
+	reads   tableReads
+	wait    ExpiryWait
+	// barrier is the highest decree of the keys that the run has read. It covers their elements.
+	barrier model.Decree
+	// storedExpiry is an expiry of one of those keys, or 0. unsettledExpiry is one that the run must await.
+	storedExpiry, unsettledExpiry model.ClusterTime
+	// relativeExpiry is the last result of ComputeExpiry.
+	relativeExpiry model.ClusterTime
+	// storedSize is the size of their values.
+	storedSize int
+	err        error
+	// tableKey is a buffer.
+	tableKey []byte
+}
+
+func (s *source) CheckKey(key []byte) error { return s.machine.log.CheckKey(key) }
+func (s *source) GetLossMark() uint64       { return s.machine.log.GetLossMark() }
+
+func (s *source) FindRecord(key []byte) transaction.Record {
+	version := s.findKeyVersion(key)
+	return transaction.Record{
+		Type: version.Type, Value: version.Value, ExpiresAt: version.ExpiresAt, Decree: version.Decree,
+		IsRemoved: !version.Exists && version.Decree != 0 && !version.IsDecreeBound,
+	}
+}
+
+func (s *source) findKeyVersion(key []byte) (version table.Version) {
+	env := s.machine.env
+	if logged := s.index.findKey(key); logged != nil {
+		version = logged.newest.getVersion(s.entries)
+	} else {
+		version = s.reads.findVersion(s.machine, key)
+	}
+	if env.isExpiryUnsettled(s.wait, env.CommittedTime, version.ExpiresAt) {
+		s.unsettledExpiry = max(s.unsettledExpiry, version.ExpiresAt)
+	}
+	version.ApplyTime(env.CommittedTime)
+	s.barrier, s.storedExpiry, s.storedSize = max(s.barrier, version.Decree), cmp.Or(s.storedExpiry, version.ExpiresAt), s.storedSize+len(version.Value)
+	return version
+}
+
+// hasStoredElements reports whether the checkpoint may have elements of collection.
+func (s *source) hasStoredElements(collection transaction.Collection) bool {
+	return collection.Incarnation <= s.machine.log.GetManifest().Position.Decree
+}
+
+func (s *source) FindElement(collection transaction.Collection, name []byte) (value []byte, isFound bool) {
+	version := s.findElementVersion(collection, name)
+	return version.Value, version.Exists
+}
+
+func (s *source) findElementVersion(collection transaction.Collection, name []byte) (version table.Version) {
+	if logged, isLogged := s.index.findElement(s.entries, collection, name); isLogged {
+		version = logged.getVersion(s.entries)
+	} else if s.hasStoredElements(collection) {
+		s.tableKey = append(append(s.tableKey[:0], collection.Prefix...), name...)
+		version = s.reads.findVersion(s.machine, s.tableKey)
+	}
+	return version
+}
+
+func (s *source) ListElements(collection transaction.Collection, selected transaction.Range) []transaction.Element {
+	logged := s.index.sortElements(s.entries, collection)
+	newer := logged.listElements(s.entries, &selected)
+	if !s.hasStoredElements(collection) {
+		return newer
+	}
+	keys := getElementRange(collection.Prefix, &selected)
+	older := &elementList{prefix: keys.Lower[:len(collection.Prefix)], limit: selected.Limit, logged: logged}
+	if !s.reads.listElements(s.machine, keys, s.machine.narrowRange(collection.Prefix, keys), older) {
+		return nil
+	}
+	merged := mergeElements(newer, older.elements, &selected)
+	s.machine.updateHint(collection.Prefix, keys, older.elements, merged, older.skippedCount)
+	return merged
+}
+
+// mergeElements takes two lists in the order of selected that share no name.
+func mergeElements(a, b []transaction.Element, selected *transaction.Range) []transaction.Element {
+	if len(a) == 0 {
+		return b
+	}
+	merged := make([]transaction.Element, 0, min(len(a)+len(b), selected.Limit))
+	for len(merged) < cap(merged) {
+		if len(a) == 0 || len(b) > 0 && (bytes.Compare(b[0].Name, a[0].Name) < 0) != selected.IsReversed {
+			a, b = b, a
+		}
+		merged, a = append(merged, a[0]), a[1:]
+	}
+	return merged
+}
+
+// IsComplete must not read the header again: its verdict outlasts the run, and a run that has missed reads any stored key as absent.
+func (s *source) IsComplete(collection transaction.Collection, checksum uint64) bool {
+	isComplete, isKnown := s.machine.findVerdict(collection.Prefix)
+	if !isKnown {
+		s.reads.addCheck(s.machine, collection.Prefix, s.index.sortElements(s.entries, collection), checksum)
+	}
+	return isComplete || !isKnown
+}
+
+func (s *source) ComputeExpiry(milliseconds int64) model.ClusterTime {
+	expiresAt, _, isKnown := s.machine.env.computeExpiry(&wire.Options{ExpiryKind: wire.ExpiryRelative, Expiry: milliseconds}, nil)
+	if !isKnown {
+		s.err = errTimeNotAgreed
+	}
+	s.relativeExpiry = expiresAt
+	return expiresAt
+}
+
+// HasPassed makes the run await an absolute expiry that is due, since later commands must not write to the key that it removes.
+// The time 1 has passed even before a time is committed.
+func (s *source) HasPassed(expiresAt model.ClusterTime) bool {
+	env := s.machine.env
+	if expiresAt <= max(env.CommittedTime, 1) {
+		return true
+	}
+	if _, isAgreed := env.Clock.EstimateClusterTime(); isAgreed && expiresAt != s.relativeExpiry && env.isExpiryUnsettled(s.wait, env.CommittedTime, expiresAt) {
+		s.unsettledExpiry = max(s.unsettledExpiry, expiresAt)
+	}
+	return false
+}
+
+func (s *source) GetTimeToLive(expiresAt model.ClusterTime) int64 {
+	return s.machine.env.getTimeToLive(expiresAt)
+}

@@ -1,0 +1,139 @@
+package maintenance
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/meta/diagnosis"
+	"github.com/pinecrest-freight/salvor/internal/meta/members"
+	"github.com/pinecrest-freight/salvor/internal/meta/operation"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// listPartitionsOf returns the sorted partitions that have a copy on any of nodes.
+func (h *Handler) listPartitionsOf(nodes []model.NodeID) (partitions []model.PartitionID) {
+	for _, node := range nodes {
+		partitions = append(partitions, h.nodes.GetSession(node).ListPartitions()...)
+	}
+	slices.Sort(partitions)
+	return slices.Compact(partitions)
+}
+
+// checkNodeStop tells whether each partition with a copy on the named nodes would be writable without them. A
+// member counts only if it answers now, so "cannot tell" is no.
+func (h *Handler) checkNodeStop(names []string, done func(api.StopCheck, error)) {
+	nodes, err := h.nodes.FindNodes(names)
+	if err != nil {
+		done(api.StopCheck{}, err)
+		return
+	}
+	var asked []model.NodeID
+	for _, partition := range h.listPartitionsOf(nodes) {
+		asked = append(asked, h.planner.ListRemaining(&h.partitions.GetEntry(partition).Progress, h.GetRecord(partition), nodes)...)
+	}
+	slices.Sort(asked)
+	asked = slices.Compact(asked)
+	id := h.operations.NewReplyID()
+	h.operations.AskNodes(id, asked, func(node model.NodeID) wire.Message { return h.operations.NewSurvey(node, id, nil) },
+		diagnosis.SurveyTimeout, func(model.NodeID, wire.Message) {}, func(silent []model.NodeID, err error) {
+			check := api.StopCheck{AtRisk: []model.PartitionID{}, LocalErrors: h.nodes.ListLocalErrors()}
+			var waitingFor []model.NodeID
+			for _, partition := range h.listPartitionsOf(nodes) {
+				record := h.GetRecord(partition)
+				remaining := slices.DeleteFunc(h.planner.ListRemaining(&h.partitions.GetEntry(partition).Progress, record, nodes), func(node model.NodeID) bool {
+					return slices.Contains(silent, node) || !slices.Contains(asked, node)
+				})
+				if len(remaining) >= 2 {
+					continue
+				}
+				check.AtRisk = append(check.AtRisk, partition)
+				for _, holder := range record.Copies {
+					if !slices.Contains(remaining, holder.Node) && !slices.Contains(nodes, holder.Node) {
+						waitingFor = append(waitingFor, holder.Node)
+					}
+				}
+			}
+			slices.Sort(waitingFor)
+			check.OK, check.WaitingFor = len(check.AtRisk) == 0, h.GetNodeNames(slices.Compact(waitingFor))
+			h.commits.AddLostConfirmation(&check, names)
+			live := slices.DeleteFunc(slices.Clone(nodes), func(node model.NodeID) bool { return !h.nodes.GetSession(node).IsLive() })
+			h.members.AddExpiredCertificates(&check, h.GetNodeNames(live))
+			done(check, err)
+		})
+}
+
+// CheckStop tells whether every partition would stay writable, and the metadata service would keep its quorum, without
+// targets: nodes, members, racks or zones. A process counts only if it answers now, so "cannot tell" is no.
+func (h *Handler) CheckStop(targets []string, answer func(api.StopCheck, error)) {
+	done := func(check api.StopCheck, err error) {
+		check.Conditions = h.status.ListConditionsOf(slices.Concat(check.WaitingFor, check.ExpiredCertificates))
+		answer(check, err)
+	}
+	nodes, stopped, err := h.expandTargets(targets)
+	if err != nil {
+		done(api.StopCheck{}, err)
+		return
+	} else if len(stopped) == 0 {
+		h.checkNodeStop(nodes, done)
+		return
+	}
+	startedAt := h.Driver.Now()
+	listUnconfirmed := func() (names []string) {
+		for _, member := range h.File.ListVoters() {
+			if !slices.Contains(stopped, member.Name) && h.registry.GetMemberContacts()[member.Name].CurrentAt < startedAt {
+				names = append(names, member.Name)
+			}
+		}
+		return names
+	}
+	keepsQuorum := func() bool {
+		running := slices.DeleteFunc(h.File.ListVoters(), func(member model.MetaMember) bool { return slices.Contains(stopped, member.Name) })
+		return len(running)-len(listUnconfirmed()) >= h.File.GetQuorumSize()
+	}
+	h.operations.StartOperation(members.MemberSilenceTimeout, &operation.Operation{
+		IsComplete: func() bool { return keepsQuorum() || len(listUnconfirmed()) == 0 },
+		Finish: func(err error) {
+			if err != nil {
+				done(api.StopCheck{}, err)
+				return
+			}
+			h.checkNodeStop(nodes, func(check api.StopCheck, err error) {
+				if check.LosesQuorum = !keepsQuorum(); check.LosesQuorum {
+					check.OK, check.WaitingFor = false, append(listUnconfirmed(), check.WaitingFor...)
+				}
+				for _, member := range h.members.ListMembers() {
+					if member.Alive && slices.Contains(stopped, member.Name) {
+						h.members.AddExpiredCertificates(&check, []string{member.Name})
+					}
+				}
+				done(check, err)
+			})
+		},
+	})
+}
+
+// expandTargets returns the nodes and the distinct members that targets name or contain.
+func (h *Handler) expandTargets(targets []string) (nodes, members []string, err error) {
+	unmatched := slices.Clone(targets)
+	isSelected := func(names ...string) bool {
+		isNamed := func(target string) bool { return target != "" && slices.Contains(names, target) }
+		unmatched = slices.DeleteFunc(unmatched, isNamed)
+		return slices.ContainsFunc(targets, isNamed)
+	}
+	for index, name := range h.GetDefinition().NodeNames {
+		if node := model.NodeID(index); name != "" && isSelected(name, h.GetRack(node), h.GetZone(node), h.State.GetNode(node).Host) {
+			nodes = append(nodes, name)
+		}
+	}
+	for _, member := range h.File.Metas {
+		if isSelected(member.Name, member.Rack, member.Zone, member.Host) {
+			members = append(members, member.Name)
+		}
+	}
+	if len(unmatched) > 0 {
+		return nil, nil, fmt.Errorf("the cluster has no node %q, and no such member, host, rack or zone", unmatched[0])
+	}
+	return nodes, members, nil
+}

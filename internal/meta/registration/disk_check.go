@@ -1,0 +1,122 @@
+package registration
+
+import (
+	"fmt"
+
+	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// diskCheck compares the log with a disk that has revisions outside the lineage.
+type diskCheck struct {
+	connection uint64
+	disk       model.DiskRevisions
+	taskID     uint64
+	// repeatMessage handles the message that awaits the disk's lineage. It is nil once the disk has passed.
+	repeatMessage func()
+}
+
+// getDiskRevisions returns reported, or else the revisions of a disk without a service epoch, whose newest revision is newest.
+func getDiskRevisions(reported *model.DiskRevisions, newest model.Revision) model.DiskRevisions {
+	if reported != nil {
+		return *reported
+	}
+	return model.DiskRevisions{Newest: newest}
+}
+
+// checkDisk reports whether disk, which the process at connection holds, is known not to contradict the log. It halts the
+// leader if it does. If the answer needs the disk's lineage, it asks for that and later calls repeatMessage.
+func (r *Registrar) checkDisk(connection leadership.Connection, disk model.DiskRevisions, repeatMessage func()) bool {
+	lineage := &r.State.Lineage
+	if r.commits.IsPending(disk.Confirmed) { // A holder can learn of a confirmation before the leader applies the entry.
+		disk.Confirmed = model.Revision{}
+	}
+	if r.commits.IsPending(disk.Held) {
+		disk.Held = model.Revision{}
+	}
+	switch {
+	case r.IsHalted():
+		return false
+	case disk.Epoch.IsAfter(lineage.GetEpoch()):
+		r.haltService(connection.Name, &model.LogContradiction{HigherEpoch: disk.Epoch})
+		return false
+	case disk.Held.Epoch.IsAfter(lineage.GetEpoch()):
+		r.haltService(connection.Name, &model.LogContradiction{HigherEpoch: disk.Held.Epoch})
+		return false
+	case lineage.IsEmpty() && !r.State.Contains(disk.Newest):
+		r.haltService(connection.Name, &model.LogContradiction{Missing: disk.Newest})
+		return false
+	case lineage.IsEmpty() || lineage.ContainsDisk(disk):
+		return true
+	}
+	check := r.diskChecks[connection.Name]
+	if check == nil || check.disk != disk || check.connection != connection.ID {
+		check = &diskCheck{connection: connection.ID, disk: disk, taskID: r.operations.NewReplyID()}
+		r.diskChecks[connection.Name] = check
+	} else if check.repeatMessage == nil {
+		return true
+	}
+	check.repeatMessage = repeatMessage
+	r.Driver.SendNode(connection.ID, &wire.Task{ID: check.taskID, Kind: wire.TaskReadLineage})
+	return false
+}
+
+// FinishDiskCheck takes the answer to a wire.TaskReadLineage.
+func (r *Registrar) FinishDiskCheck(connection leadership.Connection, reply *wire.TaskReply) {
+	check := r.diskChecks[connection.Name]
+	if r.IsHalted() || check == nil || check.taskID != reply.ID || check.repeatMessage == nil {
+		return
+	}
+	if reply.Lineage.GetEpoch() != check.disk.LineageEnd.Epoch {
+		return // The message is outdated: the node has since replaced the lineage that showed its fork.
+	}
+	if found := r.State.Lineage.FindContradiction(check.disk, reply.Lineage); found != nil {
+		r.haltService(connection.Name, found)
+		return
+	}
+	repeatMessage := check.repeatMessage
+	check.repeatMessage = nil
+	repeatMessage()
+}
+
+// haltService stores that the disk of the named node contradicts the log. A deposed leader also finds such disks, but cannot
+// commit the finding.
+func (r *Registrar) haltService(name string, found *model.LogContradiction) {
+	r.MarkHalted()
+	r.proposals.Next = metastate.Command{Rollback: fmt.Sprintf("node %s has seen %v", name, found)}
+	r.Logger.Error("the metadata service was rolled back, or this leader is deposed", "evidence", r.proposals.Next.Rollback)
+}
+
+// foreignRunRefusal ends a run that hasForeignRun accepts.
+const foreignRunRefusal = "the node has run under a metadata service that a rebuild has replaced; restart it"
+
+// hasForeignRun reports whether the registered run of node has applied a revision outside the lineage. Its roles and its
+// generation then rest on another branch.
+func (r *Registrar) hasForeignRun(node model.NodeID, disk model.DiskRevisions) bool {
+	registeredWith := r.State.GetNode(node).ForeignRevision
+	return !r.State.Contains(disk.Newest) && (registeredWith == nil || *registeredWith != disk.Newest)
+}
+
+// markForeignDisk makes request start a new generation if its disk has applied a revision outside the lineage. That entry may have
+// removed or replaced any copy.
+func (r *Registrar) markForeignDisk(request *wire.Register, disk model.DiskRevisions) {
+	if !r.State.Contains(disk.Newest) {
+		request.LastRun, request.FollowsStop, request.ForeignRevision = 0, false, &disk.Newest
+	}
+}
+
+// EmptyOmittedEvidence empties the evidence of each copy with entries that a forced rebuild has omitted. The suspended record
+// lacks the seals that would clip them, and an approval sends the copy to quarantine.
+func (r *Registrar) EmptyOmittedEvidence(evidence []model.Evidence) {
+	for index := range evidence {
+		held := &evidence[index]
+		if int(held.Partition) >= len(r.State.Partitions) {
+			continue
+		}
+		if record := r.GetRecord(held.Partition); record.Rebuilt && len(record.OmittedBallots) > 0 && held.GetPrepared().Ballot > record.Ballot {
+			*held = model.Evidence{Partition: held.Partition, Epoch: held.Epoch, Member: held.Member, Promised: held.Promised, Run: held.Run, Tail: model.TailUnbounded}
+		}
+	}
+}

@@ -1,0 +1,174 @@
+package rereplication
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
+
+const (
+	// A source runs sourceCopyCount copies, and a target up to targetCopyCount. Either runs more, up to maxCopyCount,
+	// while they last less than admittedDuration at its rate or have fewer than minAdmittedBytes. The link is then
+	// not idle during the round trips between two copies (journal/rebuild-admission.md).
+	sourceCopyCount, targetCopyCount, maxCopyCount = 3, 6, 64
+	admittedDuration                               = time.Second
+	minAdmittedBytes                               = 4 << 20
+	// A running copy does not delay one of its kind that saves overtakingFactor times as many writes per byte.
+	overtakingFactor = 8
+	// minWriteRate is the resolution of the measurement. It orders the partitions without writes by size.
+	minWriteRate = 0.1
+	// maxBusyCount bounds the requests of one source whose search for a target may fail in one pass.
+	maxBusyCount = 4
+	// maxSearchStepCount bounds the candidates that one pass or one balancing scores, so that heartbeats never wait long.
+	maxSearchStepCount = 400_000
+	// targetRetryInterval is the pause when no node can take a copy.
+	targetRetryInterval = 2 * time.Second
+)
+
+// Kind is the purpose of a new copy. A higher one is admitted first.
+type Kind uint8
+
+// Kinds.
+const (
+	// MovedCopy replaces a working member.
+	MovedCopy Kind = iota
+	// ThirdCopy is for a partition that accepts writes.
+	ThirdCopy
+	// SecondCopy is for a partition that refuses writes.
+	SecondCopy
+)
+
+// Rank orders copies. Within a kind, descending writes per byte minimizes the refused writes (Smith's rule).
+type Rank struct {
+	Kind          Kind
+	WritesPerByte float64
+}
+
+// NewRank returns the rank of a copy of size bytes whose partition refuses writeRate writes per second.
+func NewRank(kind Kind, writeRate float64, size int64) Rank {
+	return Rank{kind, (writeRate + minWriteRate) / float64(size+copyOverhead)}
+}
+
+// RunningCopy is an admitted copy that has not ended.
+type RunningCopy struct {
+	Rank
+	RemainingBytes int64
+}
+
+// Link is one direction of a node's rebuild traffic.
+type Link struct {
+	Copies []RunningCopy
+	// Rate is the measured bytes per second.
+	Rate float64
+}
+
+// sumAhead returns the number and the bytes of the running copies that a copy of rank does not overtake.
+func (l *Link) sumAhead(rank Rank) (count int, size int64) {
+	for _, running := range l.Copies {
+		if running.Kind > rank.Kind || running.Kind == rank.Kind && running.WritesPerByte*overtakingFactor >= rank.WritesPerByte {
+			count, size = count+1, size+running.RemainingBytes+copyOverhead
+		}
+	}
+	return count, size
+}
+
+// isFull reports whether a copy of rank must wait for a link that runs at least minCount copies.
+func (l *Link) isFull(rank Rank, minCount int) bool {
+	count, size := l.sumAhead(rank)
+	maxSize := max(int64(l.Rate*admittedDuration.Seconds()), minAdmittedBytes) * int64(minCount) / sourceCopyCount
+	return count >= maxCopyCount || count >= minCount && size >= maxSize
+}
+
+// Request is a partition's need of one new copy.
+type Request struct {
+	Partition model.PartitionID
+	group     sharedGroup
+	Rank
+	Size int64
+	// Sources lists the complete copies, and is empty for a partition without data. Holders lists the copies that stay,
+	// and Excluded every node that has a copy.
+	Sources, Holders, Excluded []model.NodeID
+	// EmptyHolders lists the nodes of Excluded that have lost their data, or have yet to receive it.
+	EmptyHolders []model.NodeID
+	// Move is set for a MovedCopy.
+	Move Move
+
+	// Obstacle is the result of the last search for a target. The next one waits until RetryAt.
+	Obstacle Obstacle
+	RetryAt  time.Duration
+}
+
+// IsBlocked reports whether the request waits for more than the end of other copies.
+func (r *Request) IsBlocked() bool { return r.Obstacle > ObstacleBusy }
+
+// SortRequests puts requests into the order of admission.
+func SortRequests(requests []*Request) {
+	slices.SortFunc(requests, func(a, b *Request) int {
+		return cmp.Or(cmp.Compare(b.Kind, a.Kind), cmp.Compare(b.WritesPerByte, a.WritesPerByte), cmp.Compare(a.Partition, b.Partition))
+	})
+}
+
+// Admission is a request that may start. Source is Target if the request has no source.
+type Admission struct {
+	*Request
+	Source, Target model.NodeID
+}
+
+// AddRunningCopy counts running against the links of source and target.
+func (c Cluster) AddRunningCopy(source, target model.NodeID, running RunningCopy) {
+	c[target].Inbound.Copies = append(c[target].Inbound.Copies, running)
+	if source != target {
+		c[source].Outbound.Copies = append(c[source].Outbound.Copies, running)
+	}
+}
+
+// AdmitCopies starts each of the sorted requests whose source and target have room on their links, and counts it in c.
+// stepCount is proportional to the time that the call took. A call that admits any request may leave others for the next.
+func (c Cluster) AdmitCopies(requests []*Request, now time.Duration) (admissions []Admission, stepCount int) {
+	// A source that is full for one request is full for all later ones.
+	busyCounts := make([]int, len(c))
+	for _, request := range requests {
+		if stepCount >= maxSearchStepCount {
+			break
+		}
+		source, hasSource := c.pickSource(request, busyCounts)
+		if !hasSource && len(request.Sources) > 0 || now < request.RetryAt {
+			continue
+		}
+		target, obstacle := c.PickTarget(request)
+		hasSearched := len(request.EmptyHolders) == 0 && request.Kind != MovedCopy
+		if request.Obstacle = obstacle; hasSearched {
+			stepCount += len(c)
+		}
+		switch {
+		case obstacle == ObstacleNone:
+			if !hasSource {
+				source = target
+			}
+			c.AssignTarget(request, target)
+			c.AddRunningCopy(source, target, RunningCopy{request.Rank, request.Size})
+			admissions = append(admissions, Admission{request, source, target})
+		case obstacle != ObstacleBusy:
+			request.RetryAt = now + targetRetryInterval
+		case hasSearched && hasSource:
+			busyCounts[source]++
+		}
+	}
+	return admissions, stepCount + len(requests)
+}
+
+// pickSource returns the source of request that has room on its link, and the fewest running copies.
+func (c Cluster) pickSource(request *Request, busyCounts []int) (best model.NodeID, found bool) {
+	for _, source := range request.Sources {
+		switch link := &c[source].Outbound; {
+		case busyCounts[source] >= maxBusyCount:
+		case link.isFull(request.Rank, sourceCopyCount):
+			busyCounts[source] = maxBusyCount
+		case !found || len(link.Copies) < len(c[best].Outbound.Copies):
+			best, found = source, true
+		}
+	}
+	return best, found
+}

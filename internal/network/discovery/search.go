@@ -1,0 +1,101 @@
+package discovery
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/network/resolver"
+	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
+)
+
+const (
+	// SearchInterval separates the searches of a process without a leader. An election ends sooner, so a restart of all causes none.
+	SearchInterval = 2 * time.Second
+	// processNodeCount and commandNodeCount are the numbers of nodes that one search asks. Every process may search at once.
+	processNodeCount = 2
+	commandNodeCount = 8
+	maxListSize      = 64 << 10
+)
+
+// ServeHTTP answers api.PathMemberList.
+func (d *Directory) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
+	list, _ := d.GetList()
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(list) // A failure means that the caller has gone.
+}
+
+// SearchWhileLeaderless asks nodes for their lists whenever hasLeader was false for SearchInterval, until ctx ends. A reachable
+// member sends its list over the caller's own connection.
+func (d *Directory) SearchWhileLeaderless(ctx context.Context, hasLeader func() bool) {
+	for hadLeader := false; sleep.ForDuration(ctx, SearchInterval) == nil; {
+		wasLeaderless := !hadLeader
+		if hadLeader = hasLeader(); wasLeaderless && !hadLeader {
+			d.askProcesses(ctx, d.pickNodes(processNodeCount))
+		}
+	}
+}
+
+// Search asks the members and some nodes for their lists. It returns when they have answered, after SearchInterval, or when ctx ends.
+func (d *Directory) Search(ctx context.Context) {
+	roles := d.pickNodes(commandNodeCount)
+	for _, member := range d.ListEndpoints() {
+		roles[member.Address] = credentials.RoleMeta
+	}
+	d.askProcesses(ctx, roles)
+}
+
+// pickNodes returns the argument of askProcesses for at most count random nodes of the cluster file.
+func (d *Directory) pickNodes(count int) map[string]credentials.Role {
+	roles := map[string]credentials.Role{}
+	for _, index := range rand.Perm(len(d.cluster.Nodes))[:min(count, len(d.cluster.Nodes))] {
+		roles[d.cluster.Nodes[index].Address] = credentials.RoleNode
+	}
+	return roles
+}
+
+// askProcesses takes the list of each process in roles, which is indexed by address.
+func (d *Directory) askProcesses(ctx context.Context, roles map[string]credentials.Role) {
+	ctx, cancel := context.WithTimeout(ctx, SearchInterval)
+	defer cancel()
+	var group sync.WaitGroup
+	for address, role := range roles {
+		group.Go(func() { d.UpdateList(d.fetchList(ctx, address, role)) })
+	}
+	group.Wait()
+}
+
+// fetchList returns nil unless the process at address answers with a list.
+func (d *Directory) fetchList(ctx context.Context, address string, role credentials.Role) (list *model.MemberList) {
+	scheme, transport := "http://", &http.Transport{
+		DisableKeepAlives: true, TLSHandshakeTimeout: SearchInterval,
+		DialContext: func(context.Context, string, string) (net.Conn, error) {
+			return resolver.System.DialTCP(ctx, &net.Dialer{}, address)
+		},
+	}
+	if d.credential != nil {
+		scheme, transport.TLSClientConfig = "https://", d.credential.NewClientConfig(credentials.Identity{Role: role})
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+address+api.PathMemberList, nil)
+	if err != nil {
+		return nil
+	}
+	request.Header.Set(api.ClusterHeader, d.cluster.ID)
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK || json.NewDecoder(io.LimitReader(response.Body, maxListSize)).Decode(&list) != nil {
+		return nil
+	}
+	return list
+}

@@ -1,0 +1,79 @@
+package resp
+
+import (
+	"cmp"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/pinecrest-freight/salvor/internal/network/transport"
+)
+
+// outputQueue holds what the kernel has not taken from Write. It lies below TLS, which cannot resume a partial write.
+type outputQueue struct {
+	mutex  sync.Mutex
+	unsent []byte
+	// err is final.
+	err error
+}
+
+// Write never blocks, so any goroutine may send a reply. drainOutput sends what it has queued.
+func (s *clientSocket) Write(data []byte) (int, error) {
+	output := &s.output
+	output.mutex.Lock()
+	defer output.mutex.Unlock()
+	rest := data
+	if len(output.unsent) > 2*writeSize { // TLS answers each key update, also if the client reads nothing.
+		output.err = unix.ENOBUFS
+	} else if len(output.unsent) == 0 && output.err == nil {
+		err := s.raw.Control(func(descriptor uintptr) { rest, output.err = sendBytes(descriptor, data) })
+		output.err = cmp.Or(output.err, err)
+	}
+	if output.err != nil {
+		return 0, output.err
+	}
+	output.unsent = append(output.unsent, rest...)
+	return len(data), nil
+}
+
+// isOutputSent reports whether the kernel has taken everything from Write.
+func (s *clientSocket) isOutputSent() bool {
+	s.output.mutex.Lock()
+	defer s.output.mutex.Unlock()
+	return len(s.output.unsent) == 0 && s.output.err == nil
+}
+
+// drainOutput waits until isOutputSent, for at most limits.clientTimeout.
+func (s *clientSocket) drainOutput() (err error) {
+	if s.isOutputSent() {
+		return nil
+	}
+	_ = s.SetWriteDeadline(time.Now().Add(s.server.limits.clientTimeout))
+	waitErr := s.raw.Write(func(descriptor uintptr) bool {
+		output := &s.output
+		output.mutex.Lock()
+		defer output.mutex.Unlock()
+		if output.err == nil {
+			output.unsent, output.err = sendBytes(descriptor, output.unsent)
+		}
+		err = output.err
+		return err != nil || len(output.unsent) == 0
+	})
+	return cmp.Or(waitErr, err)
+}
+
+// sendBytes returns the part of data for which the send buffer has no space, or nil.
+func sendBytes(descriptor uintptr, data []byte) (rest []byte, err error) {
+	for len(data) > 0 {
+		count, err := transport.TransferBytes(unix.SYS_SENDTO, int(descriptor), data)
+		if errors.Is(err, unix.EAGAIN) {
+			return data, nil
+		} else if err != nil {
+			return nil, err
+		}
+		data = data[count:]
+	}
+	return nil, nil
+}

@@ -1,0 +1,99 @@
+package resp
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/network/router"
+	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
+)
+
+const (
+	// failoverWait bounds the wait for the end of a failover, after which a client would have to ask for the slots again.
+	// ioredis waits 1 s for them.
+	failoverWait, failoverPollInterval = 600 * time.Millisecond, 10 * time.Millisecond
+)
+
+// connectivity says whose view decides that a node is live.
+type connectivity uint8
+
+const (
+	// routedConnectivity follows the routes, on which all nodes agree.
+	routedConnectivity connectivity = iota
+	// ownConnectivity also omits a node that this one has just lost, because redis-py uses up its retries long before the routes change.
+	ownConnectivity
+)
+
+// topology is the slots of a cluster at one time. It is immutable.
+type topology struct {
+	nodes []router.NodeState
+	// self is the index of this node, or -1.
+	self   int
+	owners slotMap
+	// isFailingOver means that the owner of a slot only substitutes for a primary that is about to be replaced.
+	isFailingOver, isIsolated bool
+}
+
+// readTopology returns nil if no node serves. If the routes outlast a failover, or this node is isolated, the fault is this
+// node's, and it must not claim the slots of all others.
+func (s *Server) readTopology(view connectivity) *topology {
+	nodes, servers := s.router.ListNodes()
+	t := &topology{nodes: nodes, isIsolated: s.router.IsIsolated()}
+	t.self = slices.IndexFunc(nodes, func(node router.NodeState) bool { return node.Name == s.nodeName })
+	reachesServer := slices.ContainsFunc(nodes, func(node router.NodeState) bool { return node.IsServing && !node.IsUnreachable })
+	isLive := make([]bool, len(nodes))
+	for index, node := range nodes {
+		switch {
+		case t.isIsolated:
+			isLive[index] = node.IsServing && node.Name != s.nodeName
+		case view == routedConnectivity:
+			isLive[index] = node.IsServing
+		case reachesServer:
+			isLive[index] = node.IsServing && !node.IsUnreachable
+		default:
+			isLive[index] = node.IsServing && node.FailureDuration >= s.getRequestTimeout()
+		}
+	}
+	if !slices.Contains(isLive, true) {
+		return nil
+	}
+	keyMap, _ := s.router.GetKeyMap()
+	t.owners = spreadSlots(isLive)
+	t.isFailingOver = t.owners.assignToServers(keyMap, servers, isLive) && !t.isIsolated
+	return t
+}
+
+// waitForTopology is readTopology after a wait for the first routes and for the end of a failover.
+func (s *Server) waitForTopology(view connectivity) *topology {
+	ctx, cancel := context.WithTimeout(s.readCtx, failoverWait)
+	defer cancel()
+	_ = s.router.WaitForRoutes(ctx) // Without routes, no node serves.
+	for {
+		if t := s.readTopology(view); t == nil || !t.isFailingOver || sleep.ForDuration(ctx, failoverPollInterval) != nil {
+			return t
+		}
+	}
+}
+
+// hasMove reports whether slot has another owner in next, or one that has ceased to serve in between.
+func (t *topology) hasMove(next *topology, slot int) bool {
+	owner := t.owners[slot]
+	return owner != next.owners[slot] || t.nodes[owner].ChangeCount != next.nodes[owner].ChangeCount
+}
+
+func (t *topology) hasAnyMove(next *topology) bool {
+	for slot := range t.owners {
+		if t.hasMove(next, slot) {
+			return true
+		}
+	}
+	return t.isIsolated != next.isIsolated
+}
+
+func (t *topology) isServing(node int) bool { return node < len(t.nodes) && t.nodes[node].IsServing }
+
+// hasFurtherOwner reports whether a node has slots in t, and does not serve in other.
+func (t *topology) hasFurtherOwner(other *topology) bool {
+	return slices.ContainsFunc(t.owners, func(owner int) bool { return !other.isServing(owner) })
+}

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// markHost implements marks.Host.
+type markHost struct{ replicaHost }
+
+func (h markHost) GetIdentity() *model.Identity                 { return &h.identity.current }
+func (h markHost) ScheduleReport()                              { h.lease.reportDue = true }
+func (h markHost) AppendRecord(header *model.LogHeader) wal.LSN { return h.appendRecord(header, nil) }
+func (h markHost) GetPreparedLSN() wal.LSN                      { return h.log.durable }
+func (h markHost) RunWhenDurable(callback func())               { h.runWhenDurable(callback) }
+func (h markHost) ReleaseRecords()                              { h.releaseRecords() }
+
+func (h markHost) FindSharedPartition(member model.Member, hint model.PartitionID) (model.PartitionID, bool) {
+	self := model.Member{Node: h.env.Node, Generation: h.identity.current.Generation}
+	isShared := func(r *replica.Replica) bool {
+		record := r.GetRecord()
+		return record != nil && slices.Contains(record.WriteSet, self) && slices.Contains(record.WriteSet, member)
+	}
+	if r := h.byPartition[hint]; r != nil && isShared(r) {
+		return hint, true
+	}
+	if index := slices.IndexFunc(h.replicas, isShared); index >= 0 {
+		return h.replicas[index].GetPartition(), true
+	}
+	return 0, false
+}
+
+func (h markHost) AppendLastDecrees(decrees []byte, scope model.MarkScope) []byte {
+	replicas := h.log.awaiting
+	if scope == model.MarkScopeAll {
+		replicas = h.replicas
+	}
+	for _, r := range replicas {
+		decrees = model.AppendMarkedDecree(decrees, r.GetPartition(), r.GetLastDecree())
+	}
+	return decrees
+}
+
+// addKeyToMarks follows the record of an entry that the node has assigned. Without an archive, the loss of every copy is that of every key.
+func (n *Node) addKeyToMarks(header *model.EntryHeader) {
+	if definition := n.GetDefinition(); definition.HasVersion(model.MarkContentVersion) && definition.Settings.Archive != "" {
+		n.marks.AddKeys(header.Partition, &header.Entry)
+	}
+}
+
+func (n *Node) handleMarkSurvey(survey *wire.MarkSurvey) {
+	if survey.Run == n.identity.current.Run {
+		n.driver.SendMeta(n.heldMarks.AnswerSurvey(survey))
+	}
+}
+
+func (n *Node) handleMarkExchange(from model.NodeID, exchange *wire.MarkExchange) {
+	if exchange.Mark.Grant != 0 && exchange.HolderRun == n.identity.current.Run {
+		n.heldMarks.HoldMark(from, exchange.Mark, &exchange.Content)
+	}
+	n.marks.HandleStored(exchange.Stored)
+}
+
+func (h markHost) SendPing(peer model.NodeID, ping *wire.HolderPing) { h.driver.SendLive(peer, ping) }
+
+func (n *Node) handleHolderPing(from model.NodeID, ping *wire.HolderPing) {
+	if ping.IsEcho {
+		n.marks.HandleEcho(*ping)
+	} else if ping.HolderRun == n.identity.current.Run {
+		n.heldMarks.EchoPing(from, *ping)
+	}
+}
+
+func (n *Node) tickMarks() {
+	now := n.driver.Now()
+	n.marks.Tick(now-cmp.Or(n.health.timedAt, now), n.options.Settings.Lease, n.env.StallTimeout)
+	n.marks.PingHolders(n.lease.renewedAt)
+}
+
+// HasLostHolders reports whether the metadata leader may count on the run to confirm no further read.
+func (n *Node) HasLostHolders() bool {
+	return !n.HasLease() && n.marks.HasLostHolders(n.lease.renewedAt)
+}
+
+// takeMarkReport returns the marks' part of the next heartbeat.
+func (n *Node) takeMarkReport() wire.MarkReport {
+	report := wire.MarkReport{IsEnabled: !n.options.TrustFsync, Suspects: n.marks.ListSuspects(), Answers: n.heldMarks.TakeAnswers()}
+	report.WitnessedSeals, n.lease.witnessedSeals = n.lease.witnessedSeals, nil
+	return report
+}
+
+// witnessSeals reports the seals in record that r has missed as a member, and beyond which it has no entry. It precedes the
+// clipping of r's log by record.
+func (n *Node) witnessSeals(r *replica.Replica, record *model.Record) {
+	self := model.Member{Node: n.env.Node, Generation: n.identity.current.Generation}
+	for _, proof := range record.DiskProofs {
+		isUnclipped := r.GetRecord() != nil && r.GetRecord().Ballot == proof.Ballot
+		if !isUnclipped || !slices.ContainsFunc(proof.AbsentMembers, func(absent model.AbsentMember) bool { return absent.Member == self }) {
+			continue
+		}
+		if r.GetLastDecree() < proof.Decrees.First && r.GetEvidence(record.Epoch, self).Tail != model.TailUnbounded {
+			n.lease.witnessedSeals = append(n.lease.witnessedSeals, wire.WitnessedSeal{Partition: record.Partition, Ballot: proof.Ballot})
+			n.lease.reportDue = true
+		}
+	}
+}

@@ -1,0 +1,30 @@
+package server
+
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// routingCache holds the encoding of the whole routing, which every node asks a new leader for at once.
+type routingCache struct {
+	// encoded is nil, or the encoding of reply. The elements of reply.Routes are shared with the publisher.
+	encoded wire.Message
+	reply   *wire.RoutingReply
+}
+
+// noteUpdate follows each published reply.
+func (c *routingCache) noteUpdate(update *wire.RoutingReply) {
+	if len(update.Routes) > 0 {
+		c.encoded = nil
+	}
+}
+
+// getMessage returns a message that is equivalent to reply, a result of meta.Service.GetRoutes.
+func (c *routingCache) getMessage(reply *wire.RoutingReply) wire.Message {
+	if c.encoded == nil || len(reply.Routes) != len(c.reply.Routes) || reply.PartitionCount != c.reply.PartitionCount ||
+		reply.KeyHash != c.reply.KeyHash || !slices.Equal(reply.Nodes, c.reply.Nodes) {
+		c.encoded, c.reply = wire.Preencode(reply), reply
+	}
+	return c.encoded
+}

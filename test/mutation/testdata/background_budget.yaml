@@ -1,0 +1,48 @@
+- name: pause_undoes_decreases_for_noise
+  file: node/pacing/limiter.go
+  text: 'l.limit != 0 && l.exceedsBudget(p99, latencyFactor)'
+  replacement: 'false'
+  package: node/pacing
+  test: TestSlowPauseUndoesOnlyTheUnconfirmedDecreases
+
+- name: pauses_renew_the_baseline
+  file: node/pacing/limiter.go
+  text: 'mayPause && rate > 0 &&'
+  replacement: 'false &&'
+  package: node/pacing
+  test: TestControllerIgnoresLatencyThatItDoesNotCause
+
+- name: latency_lowers_the_limit
+  file: node/pacing/limiter.go
+  text: 'case decreaseCount > 0:'
+  replacement: 'case false:'
+  package: node/pacing
+  test: TestCostWithAThresholdIsNotMistakenForNoise
+
+- name: host_measures_its_link_together
+  file: node/budget.go
+  text: 'SharesLink: n.options.SharesHost'
+  replacement: 'SharesLink: false'
+  package: node
+  test: TestRebuildLeavesRoomForLiveWrites
+
+- name: pause_stops_paced_blocks
+  file: storage/transfer/budget.go
+  text: ', m.budget.QuietUntil)'
+  replacement: ')'
+  package: storage/transfer
+  test: TestPauseStopsPacedBlocksAndWork
+
+- name: work_yields_to_more_urgent_work
+  file: storage/transfer/work.go
+  text: 'now < other.readyAt+workTimeout'
+  replacement: 'false'
+  package: storage/transfer
+  test: TestWorkSharesTheBudgetByUrgencyAndYieldsToARebuild
+
+- name: shipping_of_a_merge_is_bounded
+  file: storage/transfer/fetch.go
+  text: 'call.raiseUrgency(Checkpoint)'
+  replacement: ''
+  package: storage/transfer
+  test: TestMergedTablesWaitForTheBudgetForABoundedTime

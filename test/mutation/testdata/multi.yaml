@@ -1,0 +1,42 @@
+- name: refused_command_aborts_its_transaction
+  file: network/resp/connection.go
+  text: 'c.transaction.phase = multiAborted'
+  replacement: ''
+  package: network/resp
+  test: TestTransactionWithARefusedPartAppliesNothing
+- name: refused_watch_aborts_its_transaction
+  file: network/resp/transaction.go
+  text: 'c.transaction.hasRefusedWatch = true'
+  replacement: ''
+  package: network/resp
+  test: TestTransactionWithARefusedPartAppliesNothing
+- name: transaction_awaits_each_of_its_keys
+  file: network/resp/key_order.go
+  text: 'found != nil && queue != nil && found != queue'
+  replacement: 'false'
+  package: network/resp
+  test: TestPipelineKeepsTheOrderOfEachKey
+- name: shared_request_has_one_key
+  file: network/resp/key_order.go
+  text: 'string(o.getKey()) == string(o.next.getKey())'
+  replacement: 'true'
+  package: network/resp
+  test: TestPipelineKeepsTheOrderOfEachKey
+- name: refusal_of_a_shared_request_spares_the_others
+  file: network/resp/key_order.go
+  text: 'err != nil && q.separateOperations(err)'
+  replacement: 'false'
+  package: network/resp
+  test: TestCommandsOnOneKeyShareARequestUnlessItIsRefused
+- name: keys_of_a_partition_are_read_together
+  file: network/resp/plan.go
+  text: 'isPlain && !c.server.hasTransactions.Load()'
+  replacement: 'isPlain'
+  package: network/resp
+  test: TestKeysOfOnePartitionShareARequest
+- name: old_node_lists_no_string_as_a_collection
+  file: network/router/node_link.go
+  text: 'connection.hasOnlyStrings && call.scansCollections()'
+  replacement: 'false'
+  package: network/router
+  test: TestNodeWithoutCollectionsListsNoStringAsOne

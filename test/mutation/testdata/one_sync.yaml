@@ -1,0 +1,48 @@
+- name: unwritten_sector_means_torn
+  file: storage/wal/replay.go
+  text: 'case !provenPrepared && f.hasUnwrittenSector():'
+  replacement: 'case false:'
+  package: storage/wal
+  test: TestTornFrameIsNoDamageInFilesThatWerePreallocatedWithZeros
+- name: proven_frame_is_never_torn
+  file: storage/wal/replay.go
+  text: '!provenPrepared && f.hasUnwrittenSector()'
+  replacement: 'f.hasUnwrittenSector()'
+  package: storage/wal
+  test: TestUnwrittenSectorOfAProvenFrameIsDamage
+- name: zeroed_sector_is_not_unwritten
+  file: storage/wal/scan.go
+  text: 'c.file.zeroed = append(c.file.zeroed, index)'
+  replacement: 'c.file.unwritten = append(c.file.unwritten, index)'
+  package: storage/wal
+  test: TestOpenStoresTheMissingCopy
+- name: later_blank_is_not_unwritten
+  file: storage/wal/sector.go
+  text: 'case isLaterBlank(sector, name):'
+  replacement: 'case false:'
+  package: storage/wal
+  test: TestOnlyIntactEarlierContentMakesTheLastFrameTorn
+- name: active_segment_gets_blanks
+  file: storage/wal/open.go
+  text: 'kind == sectorUnreadable || kind == sectorZeroed'
+  replacement: 'kind == sectorUnreadable'
+  package: storage/wal
+  test: TestTornFrameIsNoDamageInFilesThatWerePreallocatedWithZeros
+- name: inherited_spare_gets_blanks
+  file: storage/wal/open.go
+  text: 'len(file.zeroed) > 0 &&'
+  replacement: 'false &&'
+  package: storage/wal
+  test: TestTornFrameIsNoDamageInFilesThatWerePreallocatedWithZeros
+- name: inherited_free_file_gets_blanks
+  file: storage/wal/space.go
+  text: 'free.number <= l.lastInheritedNumber'
+  replacement: 'false'
+  package: storage/wal
+  test: TestTornFrameIsNoDamageInFilesThatWerePreallocatedWithZeros
+- name: one_sync_waits_for_its_version
+  file: node/log.go
+  text: '!definition.HasVersion(model.OneSyncCommitVersion)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestFrameIsDurableBeforeItsCopyIsWrittenAtVersion3

@@ -1,0 +1,12 @@
+- name: top_hides_keys_from_a_reader
+  file: server/node_top.go
+  text: 'credentials.GetPeerIdentity(httpRequest.TLS).Role == credentials.RoleOperator'
+  replacement: 'credentials.GetPeerIdentity(httpRequest.TLS).Role != ""'
+  package: server
+  test: TestTopFindsTheHotKeyAndHidesItFromAReader
+- name: slow_request_threshold_needs_its_version
+  file: meta/maintenance/settings.go
+  text: '!next.HasVersion(model.SlowThresholdVersion)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestSlowRequestThresholdWaitsForItsClusterVersion

@@ -1,0 +1,64 @@
+package process
+
+import (
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/router"
+	"github.com/pinecrest-freight/salvor/internal/network/transport"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// The primary's decisions that need a rare history: every write of this cluster counts as later than the lost transactions.
+func TestPrimaryRefusesEachUnsafeReplay(t *testing.T) {
+	t.Parallel()
+	s := newLossScript(t)
+	store := router.New(s.Config, &transport.Endpoint{ClusterID: s.Config.ID, Logger: slog.New(slog.DiscardHandler)}, router.Config{
+		Timeout: testTimeout, MaxPendingRequests: 1, MaxPendingBytes: model.MaxValueSize,
+	})
+	defer store.Close()
+	sendReplay := func(line string, transaction model.Transaction, replay model.Replay) (model.ReplayResult, error) {
+		var words [][]byte
+		for word := range strings.FieldsSeq(line) {
+			words = append(words, []byte(word))
+		}
+		transaction.Commands, transaction.Protocol, transaction.Replay = [][][]byte{words}, 2, &replay
+		response, err := store.Execute(t.Context(), router.Request{Operation: wire.OperationTransaction, Key: words[1], Value: model.Append(nil, &transaction)})
+		if err != nil {
+			return 0, err
+		}
+		return model.ReplayResult(response.Value[0]), nil
+	}
+	requireResult := func(expected model.ReplayResult, line string, transaction model.Transaction, replay model.Replay) {
+		t.Helper()
+		result, err := sendReplay(line, transaction, replay)
+		require.NoError(t, err)
+		require.Equal(t, expected, result, line)
+	}
+	s.runTransaction("", "INCR changed; SET expiring x PX 1")
+	require.Eventually(t, func() bool { return s.runTransaction("", "EXISTS expiring") == "0" }, testTimeout, time.Millisecond, "the cluster time has advanced")
+	plain, watched := model.Transaction{}, model.Transaction{Watches: []model.Watch{{Key: []byte("changed")}}}
+	requireResult(model.ReplayWithheld, "INCR changed", plain, model.Replay{Decree: 1, Mode: model.ReplayExact})
+	requireResult(model.ReplayWithheld, "INCR new", plain, model.Replay{Decree: 2, Mode: model.ReplayLookup})
+	requireResult(model.ReplayExpiredID, "INCR changed", plain, model.Replay{Decree: 3, ResendExpiry: 1})
+	requireResult(model.ReplayChangedInput, "INCR new", watched, model.Replay{Decree: 4})
+	requireResult(model.ReplayMissingInput, "SETNX new 1", plain, model.Replay{Decree: 5, HasGap: true})
+	requireResult(model.ReplayApplied, "SET copied 7", plain, model.Replay{Decree: 7, IsCopy: true, CounterIndexes: []int{0}})
+	requireResult(model.ReplayCopiedCounter, "INCR copied", plain, model.Replay{Decree: 6})
+	requireResult(model.ReplayApplied, "INCR copied", plain, model.Replay{Decree: 8, Mode: model.ReplayExact, ResendExpiry: 1})
+	guards := []model.ReplayGuard{{Key: []byte("events")}}
+	requireResult(model.ReplayApplied, "RPUSH events old", plain, model.Replay{Decree: 10, Guards: guards})
+	requireResult(model.ReplayApplied, "RPUSH events last", plain, model.Replay{Decree: 13, Guards: guards})
+	requireResult(model.ReplayApplied, "RPUSH events first", plain, model.Replay{Decree: 9, IsCopy: true, Guards: guards})
+	requireResult(model.ReplayFollowsEntry, "RPUSH events new", plain, model.Replay{Decree: 12, IsCopy: true, Guards: guards})
+	for _, invalid := range [][]byte{[]byte("garbage"), model.Append(nil, &plain)} {
+		_, err := sendReplay("INCR new", plain, model.Replay{Decree: 9, Following: []model.ReplayPart{{Key: []byte("new"), Transaction: invalid}}})
+		require.ErrorIs(t, err, router.ErrInvalid)
+	}
+	require.Equal(t, "1 8 0", s.runTransaction("", "GET changed; GET copied; EXISTS new"))
+}
