@@ -16,7 +16,7 @@ type ClusterVersion uint8
 // leader migrates to MinClusterVersion.
 const (
 	MinClusterVersion ClusterVersion = 3
-	MaxClusterVersion ClusterVersion = 4
+	MaxClusterVersion ClusterVersion = 5
 )
 
 // Each feature that the previous release cannot decode has a gate: a constant that is named for the feature. Code asks
@@ -26,9 +26,9 @@ const (
 	// ArchiveReadErrorVersion permits the failure of reads in a node's archive statistics.
 	ArchiveReadErrorVersion ClusterVersion = 4
 	// KeyHashVersion permits KeyHashSlot.
-	KeyHashVersion ClusterVersion = 4
+	KeyHashVersion ClusterVersion = 5
 	// TransactionVersion permits EntryTransaction, the table records of collections, and the requests that have a Transaction.
-	TransactionVersion ClusterVersion = 4
+	TransactionVersion ClusterVersion = 5
 	// BulkVersion permits wire.OperationExport, Transaction.Import and CollectionHeader.ImportTag. It equals TransactionVersion.
 	BulkVersion = TransactionVersion
 	// ReturnedSizeLimitVersion permits wire.Options.ReturnedSizeLimit.
@@ -46,15 +46,15 @@ const (
 	// MarkEvidenceVersion permits Record.DiskProofs, and keeps each remote mark while a record needs it.
 	MarkEvidenceVersion ClusterVersion = 4
 	// MarkContentVersion permits MarkContent, MarkedRun.PeerRuns and wire.MarkSurvey.
-	MarkContentVersion ClusterVersion = 4
+	MarkContentVersion ClusterVersion = 5
 	// WriteTimeoutVersion permits wire.Request.TimeoutMilliseconds. No request is stored, so a router compares it with the node's Software.Max.
 	WriteTimeoutVersion ClusterVersion = 4
 	// RunEndBoundVersion permits Identity.IsReadOnly and wire.Register.IsReadOnly.
 	RunEndBoundVersion ClusterVersion = 4
 	// HostVersion permits the host of a node in wire.RebuildReport and in the metadata.
-	HostVersion ClusterVersion = 4
+	HostVersion ClusterVersion = 5
 	// SpaceLevelVersion permits wire.Ack.SpaceLevel and wire.RebuildReport.ReclaimableBytes.
-	SpaceLevelVersion ClusterVersion = 4
+	SpaceLevelVersion ClusterVersion = 5
 	// AbsenceVersion permits wire.HealthCheck.Absences.
 	AbsenceVersion ClusterVersion = 4
 	// ExitReportVersion permits wire.ExitReport.
@@ -62,15 +62,15 @@ const (
 	// DeletionQueryVersion permits wire.DeletionQuery, PagedKeySets, and the metadata's copy of the deletions that a record has reduced.
 	DeletionQueryVersion ClusterVersion = 4
 	// MembershipVersion permits configurations in the Raft log, and the message MemberList.
-	MembershipVersion ClusterVersion = 4
+	MembershipVersion ClusterVersion = 5
 	// OneSyncCommitVersion permits a log frame and its copy to share a sync.
-	OneSyncCommitVersion ClusterVersion = 4
+	OneSyncCommitVersion ClusterVersion = 5
 	// FeedVersion permits wire.FeedRequest, and BacklogHeader.IsFeed.
-	FeedVersion ClusterVersion = 4
+	FeedVersion ClusterVersion = 5
 	// SlowThresholdVersion permits Settings.SlowRequestThreshold.
-	SlowThresholdVersion ClusterVersion = 4
+	SlowThresholdVersion ClusterVersion = 5
 	// HolderPingVersion permits MarkHolder.IsPinged, and with it wire.HolderPing.
-	HolderPingVersion ClusterVersion = 4
+	HolderPingVersion ClusterVersion = 5
 )
 
 // Gates of released versions, which remain because they decide how stored data is read.
