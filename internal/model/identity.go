@@ -45,9 +45,9 @@ type Identity struct {
 	StartRevisions, Leaderships RetiredList
 	// ServiceEpoch is the highest epoch that the node has accepted. It needs LineageVersion.
 	ServiceEpoch ServiceEpoch
-	// EpochRuns has an element for each of the last values of ServiceEpoch, oldest first.
+	// EpochRuns has an element for each of the last values of ServiceEpoch, oldest first. It needs EpochRunsVersion.
 	EpochRuns []EpochRuns
-	// IsReadOnly is set if Run could not read its log, and so has no LastRunEnd. It needs RunEndBoundVersion.
+	// IsReadOnly is set if Run could not read its log, and so has no LastRunEnd. It needs ReadOnlyRunVersion.
 	IsReadOnly bool
 }
 

@@ -49,14 +49,22 @@ const (
 	MarkContentVersion ClusterVersion = 5
 	// WriteTimeoutVersion permits wire.Request.TimeoutMilliseconds. No request is stored, so a router compares it with the node's Software.Max.
 	WriteTimeoutVersion ClusterVersion = 4
-	// RunEndBoundVersion permits Identity.IsReadOnly and wire.Register.IsReadOnly.
+	// RunEndBoundVersion permits wire.Register.MinLastRunEnd.
 	RunEndBoundVersion ClusterVersion = 4
+	// ReadOnlyRunVersion permits Identity.IsReadOnly and wire.Register.IsReadOnly.
+	ReadOnlyRunVersion ClusterVersion = 5
+	// EpochRunsVersion permits Identity.EpochRuns.
+	EpochRunsVersion ClusterVersion = 5
+	// PriorGenerationVersion permits the generation in the metadata's evidence of a forced rebuild.
+	PriorGenerationVersion ClusterVersion = 5
+	// LateWitnessVersion permits DiskProof.AbsentMembers, and with it wire.MarkReport.WitnessedSeals.
+	LateWitnessVersion ClusterVersion = 5
 	// HostVersion permits the host of a node in wire.RebuildReport and in the metadata.
 	HostVersion ClusterVersion = 5
 	// SpaceLevelVersion permits wire.Ack.SpaceLevel and wire.RebuildReport.ReclaimableBytes.
 	SpaceLevelVersion ClusterVersion = 5
-	// AbsenceVersion permits wire.HealthCheck.Absences.
-	AbsenceVersion ClusterVersion = 4
+	// AbsenceVersion permits wire.HealthCheck.Absences with its stamp AbsencesAt.
+	AbsenceVersion ClusterVersion = 5
 	// ExitReportVersion permits wire.ExitReport.
 	ExitReportVersion ClusterVersion = 4
 	// DeletionQueryVersion permits wire.DeletionQuery, PagedKeySets, and the metadata's copy of the deletions that a record has reduced.

@@ -86,7 +86,7 @@ func deriveIdentity(stored, logged *model.Identity, options *Options, replay wal
 		runs := append(slices.Clip(stored.EarlierRuns), stored.LastRun)
 		identity.EarlierRuns = runs[max(0, len(runs)-model.MaxEarlierRunCount):]
 	}
-	if identity.LastRun != 0 {
+	if identity.LastRun != 0 && identity.Definition.HasVersion(model.EpochRunsVersion) {
 		identity.EpochRuns = addEpochRuns(stored.EpochRuns, &identity)
 	}
 	if isShort && expected.IsEndKnown {

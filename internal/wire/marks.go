@@ -40,7 +40,7 @@ type MarkReport struct {
 	Suspects []model.GrantID
 	// Answers has one mark for each query.
 	Answers []model.RemoteMark
-	// WitnessedSeals is sent once. It needs model.MarkEvidenceVersion.
+	// WitnessedSeals is sent once. It needs model.LateWitnessVersion.
 	WitnessedSeals []WitnessedSeal
 }
 

@@ -160,8 +160,8 @@ func (z Redirect) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -221,6 +221,7 @@ func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.MinLastRunEnd)
 	o = msgp.AppendBool(o, z.IsReadOnly)
 	return
 }
@@ -410,6 +411,14 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MinLastRunEnd, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinLastRunEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.IsReadOnly, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "IsReadOnly")
@@ -443,7 +452,7 @@ func (z *Register) Msgsize() (s int) {
 	} else {
 		s += z.ForeignRevision.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

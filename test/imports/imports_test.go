@@ -58,7 +58,7 @@ var layers = [][]string{
 	{"client", "network/resp", "operator/inspect", "operator/web"},
 	{"server"},
 	// No package above this line can use the tools that test it.
-	{"tools/fault", "tools/history", "testing/knownbug"},
+	{"tools/fault", "tools/history", "testing/knownbug", "testing/releaseformat"},
 	{"tools/local", "tools/load", "testing/sim"},
 	{"tools/drill"},
 	{"operator/cli"},

@@ -82,6 +82,9 @@ func (t *Tracker) refreshHeldGrants(now time.Duration, holder model.NodeID) {
 
 // listKeyGrants returns holder's grants for the registered run of owner, and for its runs that are still in a write set.
 func (t *Tracker) listKeyGrants(owner, holder model.NodeID) (grants []model.GrantID) {
+	if !t.cluster.State.Definition.HasVersion(model.MarkContentVersion) {
+		return nil
+	}
 	for _, run := range t.cluster.State.GetNode(owner).MarkedRuns {
 		index := slices.IndexFunc(run.Holders, func(recorded model.MarkHolder) bool { return recorded.Member.Node == holder })
 		hasRun := func(partition model.PartitionID) bool {

@@ -16,6 +16,9 @@ func (p *Planner) addDiskProof(record, next *model.Record, decision *recovery.De
 	if proof == nil {
 		return
 	}
+	if !p.Definition.HasVersion(model.LateWitnessVersion) {
+		proof.AbsentMembers = nil
+	}
 	if len(proof.Witnesses) == 1 {
 		proof.Witnesses = append(proof.Witnesses, p.listReachedHolders(proof.Witnesses[0])...)
 	}

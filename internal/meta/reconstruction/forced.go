@@ -187,7 +187,7 @@ func (e *evidence) restoreNodes(state, base *metastate.State) {
 		}
 		stored.Prior = &metastate.PriorEvidence{}
 		if held := e.findDisk(name); held != nil && held.Address.Name == name {
-			if held.Address.Run != 0 {
+			if held.Address.Run != 0 && state.Definition.HasVersion(model.PriorGenerationVersion) {
 				stored.Prior.Generation = held.Generation
 			}
 			held.addPriorEvidence(stored)

@@ -16,10 +16,19 @@ const maxFormerDiskCount = 8
 func (n *NodeRecord) GetGeneration(request *wire.Register) (generation model.Generation, takesEffect bool) {
 	if n.Address.Run == request.Address.Run {
 		return n.Generation, false
+	} else if n.isReadOnlyRunOfUnchangedDisk(request) {
+		return n.UnchangedDisk.Generation, true
 	} else if continued := n.findContinuedDisk(request); continued != nil {
 		return continued.Generation, true
 	}
 	return max(n.Generation, n.HighestGeneration) + 1, !request.Stored && request.Replaces == n.Address.Run
+}
+
+// isReadOnlyRunOfUnchangedDisk reports whether request's disk will accept no log that lacks a record on which UnchangedDisk has acted.
+// A clean stop acts on no record after its marker, although the log has one. Only requests before model.ReadOnlyRunVersion have that bound.
+func (n *NodeRecord) isReadOnlyRunOfUnchangedDisk(request *wire.Register) bool {
+	return request.MinLastRunEnd != 0 && n.HasUnstoredRun() && n.UnchangedDisk.LastRun == request.LastRun &&
+		(request.FollowsStop || request.MinLastRunEnd >= n.UnchangedDisk.MinEnd)
 }
 
 // findContinuedDisk returns the known disk that request continues, or nil. Its log must not be short. A read-only run cannot show

@@ -67,7 +67,7 @@ type PriorEvidence struct {
 	Newest model.Revision
 	// Starts lists the first runs that the rebuilt service has learned of.
 	Starts []RunStart
-	// Generation is that of the disk that the rebuild has heard, or 0.
+	// Generation is that of the disk that the rebuild has heard, or 0. It needs model.PriorGenerationVersion.
 	Generation model.Generation
 }
 

@@ -57,6 +57,8 @@ type Cluster struct {
 	Nodes []*Node
 	// Filter, if not nil, decides the fate of each message between nodes or to and from the metadata leader.
 	Filter func(from, to Address, message wire.Message) Fate
+	// permitsNewFormats is set once the cluster has had a version above that of the last release.
+	permitsNewFormats bool
 	// HasSteadyLatency suppresses the random latency spikes of disks, links and commits.
 	HasSteadyLatency bool
 	// Store is unused unless the setting archive is ArchiveURL.
@@ -110,6 +112,7 @@ func NewCluster(options Options) *Cluster {
 		c.Nodes = append(c.Nodes, &Node{ID: model.NodeID(index), Disk: fault.NewDisk(c.Now), cluster: c})
 	}
 	c.checkError(c.Config.SpreadOverZones(options.Zones))
+	c.permitsNewFormats = options.Version == 0
 	c.meta.archive = c.newArchive()
 	c.ElectLeader()
 	if options.Version != 0 {

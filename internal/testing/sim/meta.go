@@ -212,6 +212,7 @@ func (c *Cluster) commitProposals(count int) {
 		c.meta.log = append(c.meta.log, entry)
 		c.checkError(c.meta.archive.Apply(entry.revision, entry.command))
 		c.meta.archive.Flush()
+		c.checkCommandFormat(command)
 		c.followRegistrations()
 		c.addCommittedEntry()
 		if c.meta.onCommit != nil {

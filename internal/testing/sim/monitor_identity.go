@@ -22,6 +22,7 @@ func (m *monitor) checkRegister(run *observedRun, request *wire.Register) {
 	if err == nil && model.Decode(data, &stored) == nil && stored.Run != run.id && !mayBeUnstored {
 		m.failf("I5: %v registers run %d, and its disk has run %d", run.address, run.id, stored.Run)
 	}
+	m.checkReleaseFormat(&stored)
 }
 
 // checkRegistrations requires that a new generation ends only a run that its request has named.

@@ -82,6 +82,7 @@ func copyMessage(message wire.Message) wire.Message {
 // send has the receiving process of l call receive with a copy of message.
 func (c *Cluster) send(l *link, message wire.Message, receive func(wire.Message)) {
 	message = copyMessage(message)
+	c.checkReleaseFormat(message)
 	c.observeEntries(message)
 	if reply, isHold := message.(*wire.HoldReply); isHold {
 		c.observeHold(c.Config.Nodes[l.from.address].Name, reply)

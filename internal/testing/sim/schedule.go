@@ -9,6 +9,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/testing/releaseformat"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -110,8 +111,10 @@ func newSchedule(seed uint64, trace func(string)) *schedule {
 
 func newShapedSchedule(seed uint64, trace func(string), nodeCount, partitionCount int) *schedule {
 	var version model.ClusterVersion
-	if seed%11 == 10 {
-		version = model.MaxClusterVersion - 1
+	if seed >= FirstReleaseSeed {
+		version = releaseformat.Version
+	} else if seed%11 == 10 {
+		version = model.MinClusterVersion
 	}
 	s := &schedule{Cluster: NewCluster(Options{
 		Seed: seed, Nodes: nodeCount, Partitions: partitionCount, Manual: seed/9%5 == 0, Trace: trace, Version: version,
