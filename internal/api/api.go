@@ -66,6 +66,8 @@ type Request struct {
 	Force     bool `json:"force,omitempty"`
 	WasHalted bool `json:"was_halted,omitempty"`
 
+	Bootstrap BootstrapOptions `json:"bootstrap,omitzero"`
+
 	Revocation wire.Revocation `json:"revocation,omitzero"`
 	Restore    *RestoreRequest `json:"restore,omitempty"`
 	Top        TopRequest      `json:"top,omitzero"`

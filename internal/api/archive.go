@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -44,6 +45,19 @@ type NodeArchive struct {
 	ArchiveFigures
 	Error string `json:"error,omitempty"`
 }
+
+// BootstrapOptions tell how a new cluster relates to the archives. The zero value creates an empty cluster, unless the store of
+// its cluster file has an archive of the same cluster ID.
+type BootstrapOptions struct {
+	// IgnoresArchive omits that check.
+	IgnoresArchive bool `json:"ignores_archive,omitempty"`
+	// AwaitsRestore omits it too, and opens no partition before a RestoreRequest is stored.
+	AwaitsRestore bool `json:"awaits_restore,omitempty"`
+}
+
+// ErrRestorePending describes a cluster with model.Definition.AwaitsRestore.
+var ErrRestorePending = errors.New("`salvor restore` has created the cluster and has not stored its restore point, so no partition serves; " +
+	"if that command has ended, repeat it")
 
 // RestoreRequest fills an empty cluster from the archive of another.
 type RestoreRequest struct {

@@ -31,6 +31,7 @@ const (
 	ConditionNoQuorum            ConditionKind = "no_quorum"
 	ConditionMetadataLost        ConditionKind = "metadata_lost"
 	ConditionMetadataUnconfirmed ConditionKind = "metadata_unconfirmed"
+	ConditionRestorePending      ConditionKind = "restore_pending"
 	ConditionPartitionStopped    ConditionKind = "partition_stopped"
 	ConditionPartitionsDead      ConditionKind = "partitions_dead"
 	ConditionPartitionsDamaged   ConditionKind = "partitions_damaged"
@@ -79,6 +80,7 @@ var ConditionRules = []ConditionRule{
 	{ConditionNoQuorum, SeverityCritical, true, "salvor diagnose"},
 	{ConditionMetadataLost, SeverityCritical, true, "salvor meta rebuild --dry-run"},
 	{ConditionMetadataUnconfirmed, SeverityCritical, true, "salvor status --nodes"},
+	{ConditionRestorePending, SeverityCritical, true, "salvor restore --help"},
 	{ConditionPartitionStopped, SeverityCritical, true, "salvor diagnose"},
 	{ConditionPartitionsDead, SeverityCritical, false, "salvor diagnose"},
 	{ConditionPartitionsDamaged, SeverityCritical, false, "salvor diagnose"},

@@ -43,6 +43,8 @@ type Definition struct {
 	UpgradeTermOffset RetiredNumber
 	// KeyHash needs KeyHashVersion. Only a restore changes it, to that of the archive.
 	KeyHash KeyHash
+	// AwaitsRestore is set from the bootstrap by `salvor restore` until its seals. No partition opens meanwhile. It needs PendingRestoreVersion.
+	AwaitsRestore bool
 }
 
 // GetOrigin returns Origin, or 0 if the receiver is nil.

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
@@ -66,6 +66,7 @@ func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, uint8(z.KeyHash))
+	o = msgp.AppendBool(o, z.AwaitsRestore)
 	return
 }
 
@@ -238,6 +239,14 @@ func (z *Definition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AwaitsRestore, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitsRestore")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -262,7 +271,7 @@ func (z *Definition) Msgsize() (s int) {
 	} else {
 		s += z.RestoreSource.Msgsize()
 	}
-	s += z.Retained.Msgsize() + z.UpgradeTermOffset.Msgsize() + msgp.Uint8Size
+	s += z.Retained.Msgsize() + z.UpgradeTermOffset.Msgsize() + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

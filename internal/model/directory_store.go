@@ -3,10 +3,11 @@ package model
 // HasDirectoryStore reports whether the cluster's archive or the source of its restore is a directory.
 func (d *Definition) HasDirectoryStore() bool {
 	source := d.GetRestoreSource()
-	return d.Settings.Archive.isDirectory() || source != nil && source.URL.isDirectory()
+	return d.Settings.Archive.IsDirectory() || source != nil && source.URL.IsDirectory()
 }
 
-func (u ArchiveURL) isDirectory() bool {
+// IsDirectory reports whether u is a valid file URL.
+func (u ArchiveURL) IsDirectory() bool {
 	location, err := u.Parse()
 	return u != "" && err == nil && location.Bucket == ""
 }

@@ -151,3 +151,20 @@ func (n *Node) startArchiveSync(started *task) {
 		}
 	}
 }
+
+// reportEarlierArchive answers a wire.TaskFindArchive.
+func (n *Node) reportEarlierArchive(task *wire.Task) {
+	reply := &wire.TaskReply{ID: task.ID, Done: true}
+	if n.options.Archive.OpenStore == nil {
+		reply.Error = errNoArchive.Error()
+		n.driver.SendMeta(reply)
+		return
+	}
+	store := n.options.Archive.OpenStore(model.ArchiveURL(task.Name))
+	n.driver.Go(func() {
+		var err error
+		if reply.Contents, err = archive.FindCluster(store, n.options.ClusterID); err != nil {
+			reply.Error = err.Error()
+		}
+	}, func() { n.driver.SendMeta(reply) })
+}

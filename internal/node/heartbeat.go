@@ -75,6 +75,10 @@ func (n *Node) HandleMetaMessage(message wire.Message) {
 		n.reportContents(task.ID)
 		return
 	}
+	if task, isTask := message.(*wire.Task); isTask && task.Kind == wire.TaskFindArchive && !n.exited {
+		n.reportEarlierArchive(task)
+		return
+	}
 	if request, isHold := message.(*wire.HoldRequest); isHold && !n.exited {
 		n.handleHoldRequest(request)
 	}

@@ -104,7 +104,7 @@ func (s *metaServer) newAdminHandler() http.Handler {
 		} else if err := request.Cluster.Validate(); err != nil {
 			done(api.Bootstrap{}, err)
 		} else {
-			leader.Bootstrap(request.Cluster, done)
+			leader.BootstrapWithOptions(request.Cluster, request.Bootstrap, done)
 		}
 	})
 	handleAdmin(mux, s, api.PathSettings, func(leader *meta.Leader, _ *api.Request, done func(api.Settings, error)) {

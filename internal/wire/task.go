@@ -32,6 +32,9 @@ const (
 	// TaskReadArchivedLineages returns the lineages in the archive. A node answers it before it is registered, if it supports
 	// model.LineageVersion.
 	TaskReadArchivedLineages
+	// TaskFindArchive returns, as Contents, an archive of the node's cluster ID in the store whose URL is Name. A node answers it
+	// before it is registered. It needs model.PendingRestoreVersion.
+	TaskFindArchive
 )
 
 // The first byte of an export's cursor tells whether a key of the item's tables or an index of its entries follows.

@@ -88,12 +88,12 @@ func TestArchiveInS3OutlastsAnOutageAndRestoresANewCluster(t *testing.T) {
 	source.waitUntilHealthy()
 	source.requireExitCode(0, "checkpoint")
 	source.requireExitCode(0, "archive", "sync")
+	target := startArchivedCluster(t, 4, server.URL)
 
 	require.NoError(t, server.Process.Signal(syscall.SIGSTOP))
 	source.writeAllKeys("during the outage")
 	restoreTime := time.Now().Format(time.RFC3339Nano)
 	source.writeAllKeys("latest")
-	target := startArchivedCluster(t, 4, server.URL)
 	require.NoError(t, admin.NewClient(source.Config).WaitForStatus(source.newContext(), func(status *api.Status) bool {
 		return slices.ContainsFunc(status.Alarms, func(alarm string) bool { return strings.Contains(alarm, "archive") })
 	}))

@@ -62,36 +62,45 @@ type contentsSurvey struct {
 	answers map[string]string
 	// isAsked holds the IDs of the connections that have been sent the task.
 	isAsked map[uint64]bool
+	archive archiveSurvey
 }
 
 // Bootstrap calls done once the partitions exist. If the service is empty, it first stores the definition in file,
 // but only after every node of file has reported an empty data directory.
 func (b *Bootstrapper) Bootstrap(file *config.Cluster, done func(api.Bootstrap, error)) {
+	b.BootstrapWithOptions(file, api.BootstrapOptions{}, done)
+}
+
+// BootstrapWithOptions is Bootstrap with other options than the default ones.
+func (b *Bootstrapper) BootstrapWithOptions(file *config.Cluster, options api.BootstrapOptions, done func(api.Bootstrap, error)) {
 	if b.definitions.GetNewest() != nil || b.IsHalted() {
-		b.waitForPartitions(file, done)
+		b.waitForPartitions(file, options, done)
 		return
 	}
-	if err := cmp.Or(compareFiles(b.File, file), b.checkKeyHash(file.KeyHash)); err != nil {
+	if err := cmp.Or(compareFiles(b.File, file), b.checkKeyHash(file.KeyHash), b.checkRestoreSupport(options)); err != nil {
 		done(api.Bootstrap{}, err)
 		return
 	}
 	b.survey = contentsSurvey{id: b.operations.NewReplyID(), answers: make(map[string]string), isAsked: make(map[uint64]bool)}
+	b.survey.archive = b.newArchiveSurvey(file, options)
 	for _, name := range slices.Sorted(maps.Keys(b.nodes.GetConnections())) {
 		b.RequestContents(leadership.Connection{ID: b.nodes.GetConnections()[name], Name: name})
 	}
 	isDecided := func() bool { return b.definitions.GetNewest() != nil || b.IsHalted() }
 	b.operations.StartOperation(bootstrapTimeout, &operation.Operation{
-		IsComplete: func() bool { return isDecided() || len(b.survey.listSilent(file)) == 0 },
+		IsComplete: func() bool {
+			return isDecided() || len(b.survey.listSilent(file)) == 0 && b.survey.archive.isComplete(file)
+		},
 		Finish: func(err error) {
 			if err == nil && !isDecided() {
-				if err = b.survey.checkEmpty(file); err == nil {
-					b.proposeFirstDefinition(file)
+				if err = cmp.Or(b.survey.checkEmpty(file), b.survey.archive.checkAbsent(file)); err == nil {
+					b.proposeFirstDefinition(file, options)
 				}
 			}
 			if err != nil {
 				done(api.Bootstrap{}, err)
 			} else {
-				b.waitForPartitions(file, done)
+				b.waitForPartitions(file, options, done)
 			}
 		},
 	})
@@ -127,12 +136,17 @@ func (b *Bootstrapper) RequestContents(connection leadership.Connection) {
 		survey.isAsked[connection.ID] = true
 		delete(survey.answers, connection.Name)
 		b.Driver.SendNode(connection.ID, &wire.Task{ID: survey.id, Kind: wire.TaskReportContents})
+		if archive := &survey.archive; archive.url != "" {
+			b.Driver.SendNode(connection.ID, &wire.Task{ID: archive.id, Kind: wire.TaskFindArchive, Name: string(archive.url)})
+		}
 	}
 }
 
 func (b *Bootstrapper) HandleContents(connection leadership.Connection, reply *wire.TaskReply) {
 	if survey := &b.survey; survey.answers != nil && reply.ID == survey.id && connection.ID == b.nodes.GetConnections()[connection.Name] {
 		survey.answers[connection.Name] = reply.Contents
+	} else if survey.archive.url != "" && reply.ID == survey.archive.id {
+		survey.archive.replies[connection.Name] = reply
 	}
 }
 
@@ -161,9 +175,10 @@ func (s *contentsSurvey) checkEmpty(file *config.Cluster) error {
 	return nil
 }
 
-func (b *Bootstrapper) proposeFirstDefinition(file *config.Cluster) {
+func (b *Bootstrapper) proposeFirstDefinition(file *config.Cluster, options api.BootstrapOptions) {
 	definition := leadership.NewDefinition(file, b.State, b.registry.GetCommonMemberVersion())
 	definition.Origin, definition.KeyHash = max(b.Stamp, model.UnrecordedOrigin+1), file.KeyHash
+	definition.AwaitsRestore = options.AwaitsRestore
 	b.definitions.ProposeDefinition(definition)
 	b.proposals.Next.Addresses = leadership.ListFileAddresses(file, definition)
 	for _, node := range file.Nodes {
@@ -173,7 +188,7 @@ func (b *Bootstrapper) proposeFirstDefinition(file *config.Cluster) {
 }
 
 // waitForPartitions calls done once the partitions exist. They are created when every node has registered.
-func (b *Bootstrapper) waitForPartitions(file *config.Cluster, done func(api.Bootstrap, error)) {
+func (b *Bootstrapper) waitForPartitions(file *config.Cluster, options api.BootstrapOptions, done func(api.Bootstrap, error)) {
 	result := api.Bootstrap{Created: b.partitions.GetCount() == 0, Absent: []string{}}
 	b.operations.StartOperation(operation.StoreTimeout, &operation.Operation{
 		IsComplete: func() bool { return b.State.Rollback != "" || b.CheckReady(nil) == nil },
@@ -184,7 +199,7 @@ func (b *Bootstrapper) waitForPartitions(file *config.Cluster, done func(api.Boo
 					result.Absent = append(result.Absent, name)
 				}
 			}
-			done(result, cmp.Or(err, b.CheckReady(nil), b.CheckPartitionCount(file.Partitions)))
+			done(result, cmp.Or(err, b.CheckReady(nil), b.CheckPartitionCount(file.Partitions), b.checkPendingRestore(options)))
 		},
 	})
 }

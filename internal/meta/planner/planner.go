@@ -143,7 +143,10 @@ type Planner struct {
 
 // Plan returns the next step of a partition.
 func (p *Planner) Plan(view View) *Actions {
-	if p.reset(view); view.Record.Sealed {
+	if p.reset(view); view.Definition.AwaitsRestore {
+		return &p.actions
+	}
+	if view.Record.Sealed {
 		p.planSealed(view.Record)
 	} else {
 		p.planServing(view.Record)

@@ -210,7 +210,7 @@ func (a *ArchiveRestorer) proposeRestore(request *api.RestoreRequest, archived [
 	}
 	// A receipt must identify its cluster. The random gap separates the ballots from those of the source and of another restore.
 	definition, source := *a.definitions.GetNewest(), request.Source
-	definition.KeyHash = request.KeyHash
+	definition.KeyHash, definition.AwaitsRestore = request.KeyHash, false
 	source.Fence, definition.RestoreSource = model.GetNextBallotBase(start.HeardBallot, a.Stamp), &source
 	a.proposals.Next.Start, a.proposals.Next.Time = start, max(a.proposals.Next.Time, request.ClusterTime)
 	for index, restored := range request.Partitions {

@@ -35,6 +35,9 @@ func (c *Collector) listConditions(status *api.Status) (conditions []api.Conditi
 		addConditions(api.ConditionMetadataLost, err.Error())
 	}
 	addConditions(api.ConditionMetadataUnconfirmed, c.commits.ListUnconfirmedAlarms()...)
+	if c.GetDefinition().AwaitsRestore {
+		addConditions(api.ConditionRestorePending, api.ErrRestorePending.Error())
+	}
 	addConditions(api.ConditionNetworkSplit, c.nodes.ListSplitAlarms()...)
 	conditions = append(conditions, status.Partitions.ListConditions()...)
 	addConditions(api.ConditionPartitionStopped, c.partitions.ListStopAlarms()...)

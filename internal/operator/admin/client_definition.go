@@ -8,7 +8,12 @@ import (
 
 // Bootstrap stores the definition in the client's cluster file, and returns once the partitions exist.
 func (c *Client) Bootstrap(ctx context.Context) (*api.Bootstrap, error) {
-	return callLeader[api.Bootstrap](ctx, c, api.PathBootstrap, api.Request{Cluster: c.cluster})
+	return c.BootstrapWithOptions(ctx, api.BootstrapOptions{})
+}
+
+// BootstrapWithOptions is Bootstrap with other options than the default ones.
+func (c *Client) BootstrapWithOptions(ctx context.Context, options api.BootstrapOptions) (*api.Bootstrap, error) {
+	return callLeader[api.Bootstrap](ctx, c, api.PathBootstrap, api.Request{Cluster: c.cluster, Bootstrap: options})
 }
 
 // GetSettings returns the stored settings.

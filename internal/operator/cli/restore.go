@@ -56,7 +56,7 @@ archive's key hash. Its nodes read the store themselves, and go on after --wait.
 			return fmt.Errorf("nothing was changed: at that time the archive has a gap in %s, such as %s. `salvor archive status --%s URL` "+
 				"lists the restorable times. Choose another --time, or pass --allow-gaps", formatCount(len(gaps), "partition"), formatGap(gaps[0]), archiveFlag)
 		}
-		if _, err := o.client.Bootstrap(o.Context()); err != nil {
+		if _, err := o.client.BootstrapWithOptions(o.Context(), api.BootstrapOptions{AwaitsRestore: true}); err != nil {
 			return err
 		}
 		if err := o.client.Restore(o.Context(), request); err != nil {

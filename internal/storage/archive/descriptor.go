@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"slices"
 	"strconv"
@@ -70,4 +72,18 @@ func ListClusters(store Store) (descriptors []Descriptor, err error) {
 		}
 	}
 	return descriptors, err
+}
+
+// FindCluster returns the name of an archive of clusterID in store, or "". A directory that no upload has created yet has none.
+func FindCluster(store Store, clusterID string) (string, error) {
+	descriptors, err := ListClusters(store)
+	for _, found := range descriptors {
+		if origin, hasID := strings.CutPrefix(found.Cluster, clusterID+"-"); hasID && !strings.Contains(origin, "-") {
+			return found.Cluster, nil
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	return "", err
 }

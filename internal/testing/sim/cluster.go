@@ -34,6 +34,8 @@ type Options struct {
 	Version model.ClusterVersion
 	// WritesTableFormat1 gives the nodes the tables that cluster versions 1 and 2 have left.
 	WritesTableFormat1 bool
+	// AwaitsRestore selects the bootstrap of `salvor restore`.
+	AwaitsRestore bool
 	// Manual selects manual recovery.
 	Manual bool
 	// Configure, if not nil, changes the settings, which default to GetDefaultSettings.
@@ -118,7 +120,8 @@ func NewCluster(options Options) *Cluster {
 	if options.Version != 0 {
 		c.GetLeader().SetMemberSoftware("m0", model.Software{Min: options.Version, Max: options.Version})
 	}
-	c.meta.leader.handle(func() { c.GetLeader().Bootstrap(c.Config, func(api.Bootstrap, error) {}) })
+	bootstrap := api.BootstrapOptions{IgnoresArchive: true, AwaitsRestore: options.AwaitsRestore} // The store is new.
+	c.meta.leader.handle(func() { c.GetLeader().BootstrapWithOptions(c.Config, bootstrap, func(api.Bootstrap, error) {}) })
 	for _, node := range c.Nodes {
 		node.Start()
 	}

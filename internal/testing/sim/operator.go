@@ -73,9 +73,16 @@ func (c *Cluster) SetRebuild(change api.RebuildChange) (api.RebuildStatus, error
 
 // Bootstrap is `salvor bootstrap`.
 func (c *Cluster) Bootstrap() (api.Bootstrap, error) {
+	return c.BootstrapWithOptions(api.BootstrapOptions{})
+}
+
+// BootstrapWithOptions is `salvor bootstrap --ignore-archive`, or the first request of `salvor restore`.
+func (c *Cluster) BootstrapWithOptions(options api.BootstrapOptions) (api.Bootstrap, error) {
 	c.meta.ignoredErr = meta.ErrNotBootstrapped
 	defer func() { c.meta.ignoredErr = nil }()
-	return RunCommand(c, func(leader *meta.Leader, done func(api.Bootstrap, error)) { leader.Bootstrap(c.Config, done) })
+	return RunCommand(c, func(leader *meta.Leader, done func(api.Bootstrap, error)) {
+		leader.BootstrapWithOptions(c.Config, options, done)
+	})
 }
 
 // SetSettings is `salvor settings set`.

@@ -1,0 +1,18 @@
+- name: pending_restore_opens_no_partition
+  file: meta/planner/planner.go
+  text: 'view.Definition.AwaitsRestore'
+  replacement: 'false'
+  package: testing/incident
+  test: TestNoPartitionServesBetweenTheRequestsOfARestore
+- name: bootstrap_refuses_an_archived_cluster
+  file: meta/bootstrap/archive_check.go
+  text: 'found != ""'
+  replacement: 'false'
+  package: testing/incident
+  test: TestBootstrapRefusesAClusterThatTheArchiveMayHave
+- name: bootstrap_needs_every_listing_of_a_directory
+  file: meta/bootstrap/archive_check.go
+  text: '!s.url.IsDirectory()'
+  replacement: 'true'
+  package: testing/incident
+  test: TestBootstrapRefusesAClusterThatTheArchiveMayHave
