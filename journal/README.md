@@ -40,6 +40,7 @@ The files that this index omits record bugs. Those named `row-NNN-*` carry the n
 - [salvage](salvage.md), [one-salvage](one-salvage.md): the keys of a lost block come from an older copy, with the messages of an assembly.
 - [discarded-data](discarded-data.md): a replica discards only redundant, void or approved data.
 - [quarantine-replay](quarantine-replay.md): how a replay knows that a key has not changed.
+- [replay-invariant](replay-invariant.md): only evidence settles a lost write.
 - [replay-of-transactions](replay-of-transactions.md): a lost transaction is replayed at most once.
 - [key-file-formats](key-file-formats.md): `diagnose --keys` refuses an ambiguous line.
 

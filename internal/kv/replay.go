@@ -17,15 +17,17 @@ import (
 // The entry of a replay also puts these records for each of its keys. They are of model.TypeOutcome and never expire. A name is
 // model.ReservedKeyPart, the record's kind, the branch and a decree. A value is a list of 8-byte numbers.
 //
-//	recordLost    the lost decree     nothing
+//	recordLost    the lost decree     the decree of the resend, if that counts as the replay
 //	recordOrigin  the entry's decree  the lost decree; 1 if the key was unchanged; the hash of each element name that includes a later write
 //	recordCopy    0                   the lost decree of the last counter that was copied from a checkpoint
 //	recordEntry   0                   the lowest lost decree that has been replayed from a log entry since the approval
+//	recordMerge   0                   the lowest lost decree that has been resent, or replayed after a later write of the key
 const (
 	recordLost   = 'l'
 	recordOrigin = 'o'
 	recordCopy   = 'c'
 	recordEntry  = 'e'
+	recordMerge  = 'm'
 )
 
 // replayRecords holds the records that a run adds to its entry, each table key once.
@@ -64,6 +66,8 @@ type replayRun struct {
 	keysByName map[string]*replayedKey
 	// resendDecree is that of the application's resend, which then counts as the replay.
 	resendDecree model.Decree
+	// laterWrites lists the writes to which the transaction yields.
+	laterWrites []model.LaterWrites
 }
 
 var errNoReplay = errors.New("a part of a replay is no replay")
@@ -71,6 +75,7 @@ var errNoReplay = errors.New("a part of a replay is no replay")
 // executeReplay is executeCommands for a replay. A query only reports the results.
 func (r *runner) executeReplay(write *Write, response *wire.Response) bool {
 	first, refusal, hasRecords := r.request, model.ReplayApplied, false
+	var evidence model.ReplayEvidence
 	for index, part := range slices.Concat([]model.ReplayPart{{Key: write.Entry.Key}}, first.Replay.Following) {
 		if index > 0 {
 			r.request = model.Transaction{}
@@ -81,6 +86,9 @@ func (r *runner) executeReplay(write *Write, response *wire.Response) bool {
 		}
 		run := replayRun{runner: r, Replay: r.request.Replay, keysByName: map[string]*replayedKey{}}
 		result := run.applyTransaction(part.Key)
+		if evidence.ResendDecree = run.resendDecree; result != model.ReplayResent || run.IsCopy {
+			evidence.LaterWrites = append(evidence.LaterWrites, run.laterWrites...)
+		}
 		if r.replies = append(r.replies, byte(result)); result >= model.ReplayWithheld {
 			refusal = result
 		} else if result <= model.ReplayMerged || result == model.ReplayResent && run.Mode != model.ReplayLookup {
@@ -88,7 +96,10 @@ func (r *runner) executeReplay(write *Write, response *wire.Response) bool {
 			hasRecords = true
 		}
 	}
-	r.request = first
+	if r.request = first; first.Replay.NeedsEvidence && write.operation == wire.OperationQuery {
+		response.Value = model.Append(nil, &evidence)
+		return false
+	}
 	for index, result := range r.replies {
 		if refusal != model.ReplayApplied && model.ReplayResult(result) != model.ReplayRepeated && model.ReplayResult(result) != model.ReplayResent {
 			r.replies[index] = byte(refusal)
@@ -119,7 +130,10 @@ func (r *replayRun) applyTransaction(scopeKey []byte) model.ReplayResult {
 			origin, isEarlier := r.findOrigin(name, key.Decree)
 			key.isUnchanged = isEarlier && (origin == nil || origin[0] == 1)
 			r.keys, r.keysByName[string(name)] = append(r.keys, key), key
-			isRepeated = r.findRecord(name, recordLost, r.Decree).Exists || isRepeated
+			record := r.findRecord(name, recordLost, r.Decree)
+			if isRepeated = record.Exists || isRepeated; len(record.Value) >= 8 {
+				r.resendDecree = model.Decree(decodeNumbers(record.Value)[0])
+			}
 		}
 	}
 	if isRepeated {
@@ -215,11 +229,30 @@ func (r *replayRun) repeatsEarlierWrite(key *replayedKey, decree, lostDecree mod
 	})
 }
 
-// hasOlderContent reports whether a changed key holds a kept collection, or was last written for an earlier lost transaction.
+// hasOlderContent reports whether a changed key holds a kept collection, or may hold what was written for an earlier lost transaction.
 // No later write has then superseded an assignment of the whole key.
 func (r *replayRun) hasOlderContent(key *replayedKey) bool {
 	incarnation := model.GetIncarnation(key.Type, key.Value)
-	return key.Exists && incarnation != 0 && incarnation <= r.Since || r.repeatsEarlierWrite(key, key.Decree, r.Decree)
+	return key.Exists && incarnation != 0 && (incarnation <= r.Since || r.hasRepeatedElement(key, incarnation)) ||
+		r.repeatsEarlierWrite(key, key.Decree, r.Decree)
+}
+
+// hasRepeatedElement reports whether the replay or the resend of an earlier lost transaction has created or written a collection.
+func (r *replayRun) hasRepeatedElement(key *replayedKey, incarnation model.Decree) bool {
+	record := r.findRecord(key.name, recordMerge, 0)
+	lost := decodeNumbers(record.Value)
+	return r.repeatsEarlierWrite(key, incarnation, r.Decree) || len(lost) > 0 && record.Decree >= incarnation && model.Decree(lost[0]) < r.Decree
+}
+
+// noteLaterWrites adds the writes for which the assignment change is omitted to r.laterWrites.
+func (r *replayRun) noteLaterWrites(change *command.Change) {
+	key := r.keysByName[string(change.Words[1])]
+	writes := model.LaterWrites{First: cmp.Or(model.GetIncarnation(key.Type, key.Value), key.Decree), Last: key.Decree, LostDecree: r.Decree}
+	if change.ElementName != nil {
+		writes.First = r.findElement(key, change.ElementName).Decree
+		writes.Last = writes.First
+	}
+	r.laterWrites = append(r.laterWrites, writes)
 }
 
 func (r *replayRun) findElement(key *replayedKey, name []byte) table.Version {
@@ -267,6 +300,7 @@ func (r *replayRun) selectCommands() (commands [][][]byte, result model.ReplayRe
 			case model.ReplayOverwritten:
 				if isOverwritten = true; change.Effect != command.EffectExpiry {
 					result = model.ReplayMerged
+					r.noteLaterWrites(&change)
 				}
 			case model.ReplayChangedCounter:
 				return nil, changeResult
@@ -340,6 +374,9 @@ func (r *replayRun) checkGuards() model.ReplayResult {
 			(r.repeatsEarlierWrite(key, incarnation, guard.LostIncarnation) || r.repeatsEarlierWrite(key, key.Decree, guard.LostIncarnation)) {
 			return model.ReplayNotSuperseded
 		}
+		if r.IsCopy && guard.LostIncarnation != 0 && incarnation != 0 {
+			r.laterWrites = append(r.laterWrites, model.LaterWrites{First: incarnation, Last: key.Decree, LostDecree: guard.LostIncarnation})
+		}
 		if guard.Incarnation == 0 && incarnation > r.Since {
 			header, _ := model.DecodeCollectionHeader(key.Value) // It has an incarnation.
 			if _, isEarlier := r.findOrigin(key.name, header.ClearedAt); !isEarlier {
@@ -374,15 +411,18 @@ func (r *replayRun) addRecords(scopeKey []byte, result model.ReplayResult) {
 		r.replayRecords.putRecord(model.Operation{Key: r.formatRecordKey(key.name, kind, decree), Value: value, Type: model.TypeOutcome})
 	}
 	for _, key := range r.keys {
-		addRecord(key, recordLost, r.Decree)
+		if !key.isUnchanged && model.GetIncarnation(key.Type, key.Value) != 0 {
+			addRecord(key, recordMerge, 0, slices.Min(append(decodeNumbers(r.findRecord(key.name, recordMerge, 0).Value), uint64(r.Decree))))
+		}
 		origin := []uint64{uint64(r.Decree), 0}
 		if result == model.ReplayResent {
+			addRecord(key, recordLost, r.Decree, uint64(r.resendDecree))
 			if !r.findRecord(key.name, recordOrigin, r.resendDecree).Exists {
 				addRecord(key, recordOrigin, r.resendDecree, append(origin, key.mergedNames...)...)
 			}
 			continue
 		}
-		if key.isUnchanged {
+		if addRecord(key, recordLost, r.Decree); key.isUnchanged {
 			origin[1] = 1
 		}
 		if !r.IsCopy && !r.followsReplayedEntry(key) {

@@ -1,6 +1,6 @@
 package model
 
-//msgp:vartuple Replay ReplayGuard ReplayPart
+//msgp:vartuple Replay ReplayGuard ReplayPart ReplayEvidence LaterWrites
 //msgp:ignore ReplayResult
 
 // ReplayMode tells what a replay may do with a lost transaction.
@@ -36,7 +36,19 @@ type Replay struct {
 	Following []ReplayPart
 	// ResultHash is 1 plus the sum of command.HashCumulativeReply over the lost replies. With 0, the replay checks no input for an expiry.
 	ResultHash uint64
+	// NeedsEvidence makes the reply to a query a ReplayEvidence.
+	NeedsEvidence bool
 }
+
+// ReplayEvidence has the decrees on which the primary bases its decision of a Replay and of those that follow it.
+type ReplayEvidence struct {
+	// ResendDecree is that of the application's resend, or 0.
+	ResendDecree Decree
+	LaterWrites  []LaterWrites
+}
+
+// LaterWrites is a range of decrees whose writes the primary takes to be newer than the lost write at LostDecree.
+type LaterWrites struct{ First, Last, LostDecree Decree }
 
 // ReplayPart is the key and the value of a request whose Transaction has a Replay.
 type ReplayPart struct {

@@ -7,10 +7,84 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z LaterWrites) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.First))
+	o = msgp.AppendUint64(o, uint64(z.Last))
+	o = msgp.AppendUint64(o, uint64(z.LostDecree))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LaterWrites) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "First")
+				return
+			}
+			z.First = Decree(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Last")
+				return
+			}
+			z.Last = Decree(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LostDecree")
+				return
+			}
+			z.LostDecree = Decree(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LaterWrites) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Replay) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, uint64(z.Decree))
 	o = msgp.AppendUint64(o, uint64(z.Branch))
 	o = msgp.AppendUint64(o, uint64(z.Since))
@@ -39,6 +113,7 @@ func (z *Replay) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, z.Following[za0003].Transaction)
 	}
 	o = msgp.AppendUint64(o, z.ResultHash)
+	o = msgp.AppendBool(o, z.NeedsEvidence)
 	return
 }
 
@@ -232,6 +307,14 @@ func (z *Replay) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NeedsEvidence, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsEvidence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -254,7 +337,87 @@ func (z *Replay) Msgsize() (s int) {
 	for za0003 := range z.Following {
 		s += 1 + msgp.BytesPrefixSize + len(z.Following[za0003].Key) + msgp.BytesPrefixSize + len(z.Following[za0003].Transaction)
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ReplayEvidence) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.ResendDecree))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LaterWrites)))
+	for za0001 := range z.LaterWrites {
+		o, err = z.LaterWrites[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LaterWrites", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReplayEvidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ResendDecree")
+				return
+			}
+			z.ResendDecree = Decree(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LaterWrites")
+			return
+		}
+		if cap(z.LaterWrites) >= int(zb0003) {
+			z.LaterWrites = (z.LaterWrites)[:zb0003]
+		} else {
+			z.LaterWrites = make([]LaterWrites, zb0003)
+		}
+		for za0001 := range z.LaterWrites {
+			bts, err = z.LaterWrites[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LaterWrites", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReplayEvidence) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.LaterWrites {
+		s += z.LaterWrites[za0001].Msgsize()
+	}
 	return
 }
 

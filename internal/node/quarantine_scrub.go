@@ -60,8 +60,9 @@ func (n *Node) findQuarantineDamage() (blockCount int64, err error) {
 	for _, partition := range slices.Sorted(maps.Keys(n.quarantine.checkpoints)) {
 		if lost := n.env.Tables.GetLostBlocks(partition, n.listQuarantinedTables(partition, false)); len(lost) > 0 {
 			blockCount += int64(len(lost))
-			err = errors.Join(err, fmt.Errorf("%d blocks of the quarantined tables of partition %d are lost; "+
-				"replay the rest, and run `salvor quarantine purge --partition %[2]d --force` to clear this", len(lost), partition))
+			err = errors.Join(err, fmt.Errorf("%d blocks of the quarantined tables of partition %d are lost on this node, and another "+
+				"node's item may have their keys; start every former copy, and run `salvor quarantine replay --partition %[2]d`. "+
+				"`salvor quarantine purge --partition %[2]d` then clears this, unless a write still needs its items", len(lost), partition))
 		}
 	}
 	return blockCount, err

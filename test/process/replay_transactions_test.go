@@ -16,7 +16,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/operator/replay"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
@@ -37,9 +36,6 @@ func formatScan(event string) string {
 }
 
 const parcelQuery = "LRANGE @events 0 -1; HGET @parcel status"
-
-// unlinkedResendTag is the case in which a lost write lacks the key of the resent transaction's idempotency ID.
-const unlinkedResendTag = "resend without a shared key"
 
 var replayCases = map[string]replayCase{
 	"unchanged": {
@@ -89,9 +85,26 @@ var replayCases = map[string]replayCase{
 		lost: []string{"a: HSET @h hold x", "b: HDEL @h hold", "c: HSET @h depot y"}, later: []string{"a: HSET @h hold x"}, query: "HGETALL @h",
 		fromLog: "already_present applied undecidable => []", fromCheckpoint: "already_present undecidable undecidable => [hold x]",
 	},
-	unlinkedResendTag: {
+	"resend without a shared key": {
 		lost: []string{"a: RPUSH @l a; SET @s a", "SET @s b"}, later: []string{"a: RPUSH @l a; SET @s a"}, query: "GET @s",
 		fromLog: "already_present undecidable => a",
+	},
+	"field assigned by a resend without a shared key": {
+		lost: []string{"a: RPUSH @l a; HSET @h f a", "RPUSH @m b; HSET @h f b"}, kept: []string{"HSET @h f x"},
+		later: []string{"a: RPUSH @l a; HSET @h f a"}, query: "HGET @h f; LLEN @m",
+		fromLog: "already_present applied => b 1", fromCheckpoint: "already_present undecidable => a 0",
+	},
+	"key deleted by a resend without a shared key": {
+		kept: []string{"SET @s x"}, lost: []string{"a: RPUSH @l a; DEL @s", "SET @s b"}, later: []string{"a: RPUSH @l a; DEL @s"}, query: "EXISTS @s",
+		fromLog: "already_present undecidable => 0",
+	},
+	"assigned after a resend": {
+		lost: []string{"a: RPUSH @l a; SET @s a", "SET @s b"}, later: []string{"a: RPUSH @l a; SET @s a", "SET @s c"}, query: "GET @s",
+		fromLog: "already_present changed_since => c",
+	},
+	"deleted after a resend between new writes": {
+		lost: []string{"a: RPUSH @l a; RPUSH @m a", "DEL @m"}, later: []string{"RPUSH @m x", "a: RPUSH @l a; RPUSH @m a", "RPUSH @m y"}, query: "LRANGE @m 0 -1",
+		fromLog: "already_present undecidable => [x a y]",
 	},
 	"ID reused": {
 		lost: []string{"a: RPUSH @events a"}, later: []string{"a: RPUSH @events x"}, query: "LRANGE @events 0 -1", fromLog: "undecidable => [x]",
@@ -343,11 +356,6 @@ func TestLostTransactionsAreReplayedOnceOrListed(t *testing.T) {
 					expected[tag] = current.fromCheckpoint
 				}
 				actual[tag] = outcomes[tag] + "=> " + s.runTransaction(tag, current.query)
-			}
-			if source == "checkpoint" {
-				knownbug.ExpectSymptom(t, 1020, actual[unlinkedResendTag] == "already_present changed_since => a", "the resend counts as a later write")
-				delete(expected, unlinkedResendTag)
-				delete(actual, unlinkedResendTag)
 			}
 			require.Equal(t, expected, actual)
 			require.Equal(t, 1, s.runCommand(new(any), "quarantine", "purge"), "the listed transactions need their items")

@@ -17,20 +17,30 @@ type lostCheckpoint struct {
 	keys *keyCursor
 	// omitted holds the keys of the lost blocks that keys has met.
 	omitted []api.KeyRange
+	// isKeyOmitted is set if the key of the last takeCandidate is in a lost block.
+	isKeyOmitted bool
+	// lastUnlogged is the result of findLastUnloggedDecree.
+	lastUnlogged model.Decree
+	// hasLostRecord is set once a record has shown that the checkpoint precedes the approval of loss.
+	hasLostRecord bool
 	// stored holds the records of lossReplay.orderedKeys.
 	stored map[string]*storedKey
+	// copies has the transaction of each decree that gets an outcome.
+	copies map[model.Decree]*lostTransaction
 }
 
-// listCheckpoints returns each distinct checkpoint that has lost writes, newest first.
+func (c *lostCheckpoint) getEnd() api.Point {
+	return api.Point{Ballot: c.LastBallot, Decree: c.CheckpointDecree}
+}
+
+// listCheckpoints returns each checkpoint that has lost writes, newest first. Equal ones may have different lost blocks.
 func (r *lossReplay) listCheckpoints() (checkpoints []*lostCheckpoint) {
 	for _, item := range slices.SortedStableFunc(slices.Values(r.Items), func(a, b api.QuarantineItem) int {
 		return cmp.Compare(b.CheckpointDecree, a.CheckpointDecree)
 	}) {
-		loss := item.FindCheckpointLoss(r.Approvals)
-		if loss != nil && !slices.ContainsFunc(checkpoints, func(other *lostCheckpoint) bool {
-			return other.loss == loss && other.CheckpointDecree == item.CheckpointDecree
-		}) {
+		if loss := item.FindCheckpointLoss(r.Approvals); loss != nil {
 			checkpoint := &lostCheckpoint{QuarantineItem: item, loss: loss, stored: map[string]*storedKey{}}
+			checkpoint.lastUnlogged = r.findLastUnloggedDecree(checkpoint)
 			checkpoint.keys, checkpoints = r.newCheckpointCursor(checkpoint), append(checkpoints, checkpoint)
 		}
 	}
@@ -41,17 +51,20 @@ func (r *lossReplay) listCheckpoints() (checkpoints []*lostCheckpoint) {
 // the end of c, and no earlier approval has removed it from c's history. Only a contradiction's decrees are used again.
 func (r *lossReplay) includesWrite(c *lostCheckpoint, write *candidate) bool {
 	return write.order.Decree <= c.CheckpointDecree && (c.loss.LastBallot == 0 || write.order.Ballot <= c.loss.LastBallot) &&
-		c.loss.HasReceipt(c.LastBallot, c.CheckpointDecree) &&
+		c.loss.HasReceipt(c.LastBallot, c.CheckpointDecree) && r.isSameBranch(write.order, c.getEnd()) &&
 		r.findLoss(func(loss *api.Loss) bool { return loss == c.loss || loss == write.loss }) == c.loss
 }
 
 // newTableCandidate returns a write of c at decree.
 func (r *lossReplay) newTableCandidate(c *lostCheckpoint, write api.QuarantinedWrite, decree model.Decree) *candidate {
 	write.Decree = write.TableDecree
-	return &candidate{
+	result := &candidate{
 		QuarantinedWrite: write, checkpoint: c, order: api.Point{Ballot: c.LastBallot, Decree: decree},
 		loss: cmp.Or(r.findLossOfWrite(c.LastBallot, decree), c.loss), since: c.CheckpointDecree, isCommitted: true, isInferred: write.Decree == 0,
+		nodes: []string{c.Node},
 	}
+	r.limitSince(result)
+	return result
 }
 
 // takeCandidate returns the state of key in c, or nil if no lost write can have caused that state.
@@ -61,15 +74,15 @@ func (r *lossReplay) newTableCandidate(c *lostCheckpoint, write api.QuarantinedW
 func (r *lossReplay) takeCandidate(c *lostCheckpoint, key []byte) *candidate {
 	write, hasRecord := c.keys.takeKey(key)
 	decree := cmp.Or(write.TableDecree, c.CheckpointDecree)
+	c.isKeyOmitted = !hasRecord && api.ContainsKey(c.omitted, key)
+	r.noteRecord(c, &write)
 	switch {
 	case hasRecord && r.orderedKeys[string(key)]:
 		c.getStoredKey(key).record = write
 		return nil
-	case write.TableDecree != 0 && r.findLossOfWrite(c.LastBallot, decree) == nil:
+	case c.isKeyOmitted || write.TableDecree != 0 && r.findLossOfWrite(c.LastBallot, decree) == nil:
 		return nil
 	case hasRecord:
-	case api.ContainsKey(c.omitted, key):
-		write = api.QuarantinedWrite{Operation: api.OperationDamaged, Key: key}
 	case r.mayLackDeletes(c):
 		write, decree = api.QuarantinedWrite{Operation: api.OperationDelete, Key: key}, c.GetLastErasedDecree()
 	default:
@@ -80,13 +93,18 @@ func (r *lossReplay) takeCandidate(c *lostCheckpoint, key []byte) *candidate {
 	return result
 }
 
+// noteRecord sets c.hasLostRecord if c.loss covers record.
+func (r *lossReplay) noteRecord(c *lostCheckpoint, record *api.QuarantinedWrite) {
+	c.hasLostRecord = c.hasLostRecord || record.TableDecree != 0 && c.loss.HasReceipt(c.LastBallot, record.TableDecree)
+}
+
 // mayLackDeletes reports whether a merge may have erased a lost delete from c.
 func (r *lossReplay) mayLackDeletes(c *lostCheckpoint) bool {
 	return r.findLoss(func(loss *api.Loss) bool { return loss.CountDecrees(c.GetLastErasedDecree()) > 0 }) != nil
 }
 
 // replayCheckpoints reads all checkpoints at once, in key order. It sends each key's newest lost write if that is in a
-// checkpoint, and marks the entries that such a write supersedes.
+// checkpoint, reports the other records as superseded, and marks the entries that are.
 func (r *lossReplay) replayCheckpoints(ctx context.Context, checkpoints []*lostCheckpoint) error {
 	if len(checkpoints) == 0 {
 		return nil
@@ -114,27 +132,10 @@ func (r *lossReplay) replayCheckpoints(ctx context.Context, checkpoints []*lostC
 				versions = append(versions, version)
 			}
 		}
-		if newest := r.selectNewest(checkpoints, versions, r.entriesByKey[string(key)]); newest != nil && newest.Operation != api.OperationDamaged {
-			if err := r.queueWrite(ctx, *newest); err != nil {
+		for _, write := range r.orderVersions(checkpoints, versions, r.entriesByKey[string(key)]) {
+			if err := r.queueWrite(ctx, *write); err != nil {
 				return err
 			}
 		}
 	}
-}
-
-// reportOmittedBlocks reports the lost blocks of each of checkpoints that no newer one includes.
-func (r *lossReplay) reportOmittedBlocks(checkpoints []*lostCheckpoint) error {
-	var omitted []api.KeyRange
-	for index, c := range checkpoints {
-		if !r.isIncludedInNewer(checkpoints[:index], c) {
-			omitted = api.MergeKeyRanges(omitted, c.omitted)
-		}
-	}
-	return r.reportBlocks(omitted)
-}
-
-// isIncludedInNewer reports whether one of newer includes the last write of c.
-func (r *lossReplay) isIncludedInNewer(newer []*lostCheckpoint, c *lostCheckpoint) bool {
-	lastWrite := r.newTableCandidate(c, api.QuarantinedWrite{}, c.CheckpointDecree)
-	return slices.ContainsFunc(newer, func(other *lostCheckpoint) bool { return r.includesWrite(other, lastWrite) })
 }

@@ -44,16 +44,16 @@ func isNumber(value []byte) bool {
 }
 
 // readOwnedRecords stores the lost collections and outcomes of c. It adds their keys to r.orderedKeys, with each string that
-// may be a counter or shares its decree with another record.
-func (r *lossReplay) readOwnedRecords(ctx context.Context, c *lostCheckpoint) error {
-	keysByDecree := map[model.Decree]string{}
+// may be a counter or shares its decree with another record. keysByDecree has a key of each decree in the checkpoints so far.
+func (r *lossReplay) readOwnedRecords(ctx context.Context, c *lostCheckpoint, keysByDecree map[model.Decree]string) error {
 	for cursor := []byte{wire.CursorTables}; len(cursor) > 0 && cursor[0] == wire.CursorTables; {
 		page, err := r.readPage(ctx, c.QuarantineItem, cursor)
 		if err != nil {
 			return err
 		}
-		cursor = page.Cursor
+		cursor, c.omitted = page.Cursor, api.MergeKeyRanges(c.omitted, page.Omitted)
 		for _, record := range page.Writes {
+			r.noteRecord(c, &record)
 			key, isLost := string(record.Key), r.mayBeLost(c, &record)
 			switch stored := c.stored[key]; {
 			case record.Operation == api.OperationOutcome && model.IsImportKey(record.Key) && !model.IsUserKey(record.Name):
@@ -73,7 +73,7 @@ func (r *lossReplay) readOwnedRecords(ctx context.Context, c *lostCheckpoint) er
 			if !isLost || record.TableDecree == 0 && c.stored[key] == nil {
 				continue
 			}
-			if other, isShared := keysByDecree[record.TableDecree]; isShared {
+			if other, isShared := keysByDecree[record.TableDecree]; isShared && other != key {
 				r.orderedKeys[other], r.orderedKeys[key] = true, true
 			} else if keysByDecree[record.TableDecree] = key; c.stored[key] != nil || isNumber(record.Value) {
 				r.orderedKeys[key] = true
@@ -83,30 +83,15 @@ func (r *lossReplay) readOwnedRecords(ctx context.Context, c *lostCheckpoint) er
 	return nil
 }
 
-// listCopySources returns those of checkpoints whose lost writes neither a newer one nor the log of one item has.
-func (r *lossReplay) listCopySources(checkpoints []*lostCheckpoint) (sources []*lostCheckpoint) {
-	for index, c := range checkpoints {
-		hasLog := slices.ContainsFunc(r.Items, func(item api.QuarantineItem) bool {
-			return item.LastBallot == c.LastBallot && item.CheckpointDecree <= c.loss.BestCopy.Decree && len(c.loss.DamagedDecrees) == 0 &&
-				item.FirstDecree <= c.loss.FirstDecree && c.CheckpointDecree <= min(item.LastDecree, item.Committed) &&
-				r.findLoss(func(loss *api.Loss) bool { return loss.CountDecrees(c.loss.FirstDecree-1) > 0 }) == nil
-		})
-		if !hasLog && !r.isIncludedInNewer(checkpoints[:index], c) {
-			sources = append(sources, c)
-		}
-	}
-	return sources
-}
-
 // copyBuilder makes the copies of one checkpoint.
 type copyBuilder struct {
 	*lossReplay
 	checkpoint *lostCheckpoint
-	byDecree   map[model.Decree]*lostTransaction
 }
 
-func (r *lossReplay) listCopies(ctx context.Context, c *lostCheckpoint) ([]*lostTransaction, error) {
-	b := copyBuilder{r, c, map[model.Decree]*lostTransaction{}}
+func (r *lossReplay) buildCopies(ctx context.Context, c *lostCheckpoint) ([]*lostTransaction, error) {
+	b := copyBuilder{r, c}
+	c.copies = map[model.Decree]*lostTransaction{}
 	keys := slices.Sorted(maps.Keys(c.stored))
 	for _, key := range keys {
 		for _, outcome := range c.stored[key].outcomes {
@@ -131,16 +116,16 @@ func (r *lossReplay) listCopies(ctx context.Context, c *lostCheckpoint) ([]*lost
 			}
 		}
 	}
-	return slices.SortedFunc(maps.Values(b.byDecree), func(a, b *lostTransaction) int { return cmp.Compare(a.order.Decree, b.order.Decree) }), nil
+	return slices.SortedFunc(maps.Values(c.copies), func(a, b *lostTransaction) int { return cmp.Compare(a.order.Decree, b.order.Decree) }), nil
 }
 
 // getCopy returns the transaction that has written record.
 func (b copyBuilder) getCopy(record *api.QuarantinedWrite) *lostTransaction {
 	decree := cmp.Or(record.TableDecree, b.checkpoint.CheckpointDecree)
-	t := b.byDecree[decree]
+	t := b.checkpoint.copies[decree]
 	if t == nil {
 		t = b.newTransaction(*b.newTableCandidate(b.checkpoint, api.QuarantinedWrite{Operation: api.OperationTransaction}, decree))
-		t.request.Replay.IsCopy, b.byDecree[decree] = true, t
+		t.request.Replay.IsCopy, b.checkpoint.copies[decree] = true, t
 	}
 	if t.addKey(record.Key); record.TableDecree == 0 {
 		t.withholdTransaction(model.ReplayLookup, OutcomeUndecidable, "the checkpoint has no decree for one of its records")

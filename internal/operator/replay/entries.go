@@ -57,6 +57,7 @@ func (r *lossReplay) readEntries(ctx context.Context) ([]*candidate, error) {
 				}
 				entry.isCommitted = entry.isCommitted || write.Decree <= item.Committed ||
 					write.Ballot == getLastBallot(loss) && write.Decree <= loss.CommittedThrough
+				entry.nodes = append(entry.nodes, item.Node)
 				entries[receipt] = entry
 			}
 			return nil
@@ -67,6 +68,7 @@ func (r *lossReplay) readEntries(ctx context.Context) ([]*candidate, error) {
 	}
 	sorted := make([]*candidate, 0, len(entries))
 	for _, entry := range entries {
+		r.limitSince(&entry)
 		sorted = append(sorted, &entry)
 	}
 	slices.SortFunc(sorted, func(a, b *candidate) int {

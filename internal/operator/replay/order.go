@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
 // compareAge orders two lost writes, the older first. Decrees only rise, except that a contradiction's are used again.
@@ -24,35 +26,90 @@ func (c *candidate) hasSameEffect(other *candidate) bool {
 	return c.Operation == other.Operation && c.ExpiresAt == other.ExpiresAt && bytes.Equal(c.Value, other.Value)
 }
 
-// selectNewest orders the lost writes of one key: its versions in checkpoints, and its entries, which are sorted newest
-// first. It returns the newest if that is one of versions, and marks the entries that are not.
-func (r *lossReplay) selectNewest(checkpoints []*lostCheckpoint, versions, entries []*candidate) *candidate {
+// isSameBranch reports whether no approval shows a fork or a contradiction between two points, so that their decrees are comparable.
+func (r *lossReplay) isSameBranch(a, b api.Point) bool {
+	if a.Decree > b.Decree {
+		a, b = b, a
+	}
+	return a.Ballot == b.Ballot || r.findLoss(func(loss *api.Loss) bool {
+		isDetached := func(point api.Point) bool {
+			return loss.IsForeign(point.Ballot, point.Decree) ||
+				loss.HasReceipt(point.Ballot, point.Decree) && point.Ballot < loss.BestCopy.Ballot && point.Decree > loss.BestCopy.Decree
+		}
+		if loss.LastBallot != 0 {
+			return a.Decree >= loss.FirstDecree && (a.Ballot <= loss.LastBallot) != (b.Ballot <= loss.LastBallot)
+		}
+		return isDetached(a) || isDetached(b)
+	}) == nil
+}
+
+// isSameWrite reports whether other, which may have lost its value, is a further copy of the record c.
+func (r *lossReplay) isSameWrite(c, other *candidate) bool {
+	return !c.isInferred && c.order.Decree == other.order.Decree &&
+		(c.hasSameEffect(other) || other.Operation == api.OperationDamaged && c.loss == other.loss && r.isSameBranch(c.order, other.order))
+}
+
+// orderVersions orders the lost writes of one key: its versions in checkpoints, and its entries, which are sorted newest first.
+// It marks all but the newest as superseded, and returns the versions that need an outcome.
+func (r *lossReplay) orderVersions(checkpoints []*lostCheckpoint, versions, entries []*candidate) []*candidate {
 	writes := slices.Clone(versions)
 	for _, entry := range entries {
 		if !isUnproven(entry) {
 			writes = append(writes, entry)
-		} else if slices.ContainsFunc(checkpoints, func(c *lostCheckpoint) bool { return r.includesWrite(c, entry) }) {
+		} else if slices.ContainsFunc(checkpoints, func(c *lostCheckpoint) bool { return !c.isKeyOmitted && r.includesWrite(c, entry) }) {
 			entry.outcome = OutcomeSuperseded // The checkpoint has it unless it was void.
 		}
 	}
-	if len(versions) == 0 {
+	if len(writes) == 0 {
 		return nil
 	}
-	slices.SortStableFunc(writes, func(a, b *candidate) int { return r.compareAge(b, a) })
-	newest := r.resolveOrder(writes)
-	newest.versions = writes
-	for _, write := range writes {
-		if write != newest {
-			write.outcome = OutcomeSuperseded
+	newest := writes[0]
+	if len(versions) > 0 {
+		slices.SortStableFunc(writes, func(a, b *candidate) int { return r.compareAge(b, a) })
+		newest = r.resolveOrder(writes)
+		for _, write := range writes {
+			if write.versions = writes; write != newest {
+				write.outcome = OutcomeSuperseded
+			}
+		}
+		if hasConflictingOrder(writes) {
+			for _, write := range append(versions, newest) {
+				write.outcome = OutcomeUndecidable
+			}
 		}
 	}
-	if hasConflictingOrder(writes) {
-		newest.outcome = OutcomeUndecidable
+	if r.mayHideLaterWrite(checkpoints, newest) {
+		newest.isUncertain, newest.reviewReason = true, "a lost block of a checkpoint may have a later write of the key"
 	}
-	if newest.checkpoint == nil {
-		return nil
+	counted := []*candidate{newest}
+	for _, write := range slices.Concat(versions, entries) {
+		if write.isDuplicate = write != newest && slices.ContainsFunc(counted, func(other *candidate) bool { return r.isSameWrite(other, write) }); write.isDuplicate {
+			write.outcome = OutcomeSuperseded
+		} else if write != newest && write.checkpoint != nil && !write.isInferred {
+			counted = append(counted, write)
+		}
 	}
-	return newest
+	return slices.DeleteFunc(counted, func(write *candidate) bool { return write.checkpoint == nil })
+}
+
+// findSkippedWrite returns an older lost write that write may not supersede, or nil. A replay with the items of only some nodes has
+// skipped it for a still older one, if write is what that replay has stored.
+func (r *lossReplay) findSkippedWrite(write *candidate) *candidate {
+	for _, original := range write.versions {
+		if original.loss == write.loss || original.isInferred || !original.hasSameEffect(write) {
+			continue
+		}
+		between := slices.DeleteFunc(slices.Clone(write.versions), func(other *candidate) bool {
+			return other.isInferred || r.compareAge(other, original) <= 0 || r.compareAge(other, write) >= 0
+		})
+		isNewestOfNode := func(node string) bool {
+			return !slices.ContainsFunc(between, func(other *candidate) bool { return slices.Contains(other.nodes, node) })
+		}
+		if len(between) > 0 && between[0].loss != write.loss && !between[0].hasSameEffect(write) && slices.ContainsFunc(original.nodes, isNewestOfNode) {
+			return between[0]
+		}
+	}
+	return nil
 }
 
 // hasConflictingOrder reports whether the first of writes, which are sorted by compareAge, is above its report's end, and a

@@ -50,7 +50,7 @@ func TestEntryOfAnEarlierApprovalIsOrderedByKeyAgainstACheckpoint(t *testing.T) 
 	f := newTwoApprovalFixture()
 	f.addItem(13, newWrite(7, 11, "set", "deleted"), newWrite(7, 12, "set", "erased"), newWrite(7, 13, "set", "replaced"))
 	f.addTables(110, 103, map[string]version{"deleted": {"", 104}, "erased": {"", 102}, "replaced": {"old", 1}})
-	require.Equal(t, []string{"deleted@104 applied", "replaced@13 applied", "erased@12 undecidable", "deleted@11 superseded"},
+	require.Equal(t, []string{"deleted@104 applied", "replaced@1 superseded", "replaced@13 applied", "erased@12 undecidable", "deleted@11 superseded"},
 		f.runReplay(t, Options{}))
 	require.Equal(t, map[string]version{"deleted": {"", 1000}, "replaced": {"lost13", 1000}}, f.keys)
 }

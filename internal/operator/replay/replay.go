@@ -5,6 +5,10 @@
 //
 // A key that a lost transaction uses is different: all its lost writes are sent in order, each as a model.Replay. The primary decides
 // each one whole, and records it in the same entry.
+//
+// Each lost write that an item has intact gets exactly one outcome, and only evidence settles it. It is applied only if its key has
+// no write above the decree at which an approval has continued the history. It is superseded only by a write that an item can read,
+// and changed only by one that repeats no earlier lost write. Any other needs a review, which keeps a purge from deleting it.
 package replay
 
 import (
@@ -115,10 +119,12 @@ type lossReplay struct {
 	*Options
 	// entriesByKey holds the lost log entries of each key, newest first.
 	entriesByKey map[string][]*candidate
-	// pending holds the writes that have yet to be sent. Their keys are distinct.
+	// pending holds the writes that have yet to be sent or reported. At most one of each key is applied.
 	pending []candidate
 	// orderedKeys holds the keys whose lost writes are all sent, as transactions.
 	orderedKeys map[string]bool
+	// resends is sorted by decree.
+	resends []resend
 }
 
 // Run replays the newest lost write of each key, among the entries and checkpoints of all items. That need not be a write
@@ -142,13 +148,16 @@ func (r *lossReplay) replayWrites(ctx context.Context) error {
 		return err
 	}
 	r.addTransactionKeys(entries)
-	checkpoints := r.listCheckpoints()
+	checkpoints, keysByDecree := r.listCheckpoints(), map[model.Decree]string{}
 	for _, c := range checkpoints {
 		if r.HasTransactions {
-			if err := r.readOwnedRecords(ctx, c); err != nil {
+			if err := r.readOwnedRecords(ctx, c, keysByDecree); err != nil {
 				return err
 			}
 		}
+	}
+	if err := r.findResends(ctx, r.listLookups(entries, checkpoints)); err != nil {
+		return err
 	}
 	isOrdered := func(entry *candidate) bool { return r.orderedKeys[string(entry.Key)] }
 	plainEntries := slices.DeleteFunc(slices.Clone(entries), isOrdered)
@@ -159,19 +168,15 @@ func (r *lossReplay) replayWrites(ctx context.Context) error {
 	if err := r.replayEntries(ctx, plainEntries); err != nil {
 		return err
 	}
-	sources := r.listCopySources(checkpoints)
-	var copies []*lostTransaction
-	for _, c := range sources {
-		added, err := r.listCopies(ctx, c)
-		if err == nil {
-			err = runGroups(ctx, added, r.prepareCopies)
-		}
-		if copies = append(copies, added...); err != nil {
-			return err
-		}
+	copies, sources, err := r.listCopies(ctx, checkpoints)
+	if err != nil {
+		return err
 	}
-	entries = slices.DeleteFunc(entries, func(entry *candidate) bool { return !isOrdered(entry) })
-	return r.replayTransactions(ctx, r.listTransactions(entries, sources, copies))
+	transactions := r.listTransactions(slices.DeleteFunc(entries, func(entry *candidate) bool { return !isOrdered(entry) }), sources, copies)
+	if err := r.prepareSources(ctx, sources, transactions); err != nil {
+		return err
+	}
+	return r.replayTransactions(ctx, transactions)
 }
 
 // findLoss returns the oldest approved loss that matches, or nil. Later ones may cover its decrees again.

@@ -167,7 +167,7 @@ func TestCheckpointSuppliesItsSetsAndNamesItsErasedDeletes(t *testing.T) {
 		Cursor: []byte("tg"), Omitted: []api.KeyRange{{Start: api.Text("k"), End: api.Text("n")}},
 	}
 	f.pages[item.Name+"tg"] = &api.QuarantinePage{Writes: []api.QuarantinedWrite{newKey("z", "older", 21)}, Cursor: []byte("e")}
-	require.ElementsMatch(t, []string{"z@31 applied", "a@15 superseded", "a@0 undecidable", "d@0 applied", "f@20 applied", "k@0 damaged"},
+	require.ElementsMatch(t, []string{"z@31 applied", "z@21 superseded", "a@15 superseded", "a@0 undecidable", "d@0 applied", "f@20 applied", "k@0 damaged"},
 		f.runReplay(t, Options{}))
 	require.Equal(t, map[string]version{
 		"a": {"deleted by a lost write", 1}, "b": {"kept", 2}, "c": {"kept", 3}, "d": {"lost", 1000}, "e": {"new", 101}, "f": {"lost", 1000},

@@ -29,6 +29,10 @@ type candidate struct {
 	order api.Point
 	// versions holds the lost writes of the key, this one included.
 	versions []*candidate
+	// nodes names those that have this copy of the write.
+	nodes []string
+	// isDuplicate is set if another copy of the write gets its outcome.
+	isDuplicate bool
 	// since is the decree after which the key must not have changed.
 	since       model.Decree
 	isCommitted bool
@@ -40,8 +44,9 @@ type candidate struct {
 	// hasForeignVersion is set if a lost write of the key is of another branch, so that the newest one is unknown.
 	hasForeignVersion bool
 	// outcome is empty until it is known.
-	outcome       Outcome
-	outcomeReason string
+	outcome Outcome
+	// reviewReason explains an outcome that needs a review.
+	reviewReason string
 }
 
 // isForeign reports whether any approval shows write to be of another branch. write.loss may precede the forced rebuild.
@@ -49,21 +54,25 @@ func (r *lossReplay) isForeign(write *candidate) bool {
 	return r.findLoss(func(loss *api.Loss) bool { return loss.IsForeign(write.order.Ballot, write.order.Decree) }) != nil
 }
 
-// boundWrite sets since, isUncertain and hasForeignVersion from the approvals.
-func (r *lossReplay) boundWrite(write *candidate) {
-	// The history has used the decrees of a contradiction again.
-	if c := write.checkpoint; c != nil && c.loss.LastBallot != 0 {
-		write.since = c.loss.FirstDecree - 1
-	}
-	for _, approval := range r.Approvals { // write.loss may precede the contradiction.
-		if loss := approval.Loss; loss != nil && loss.LastBallot != 0 && loss.HasReceipt(write.order.Ballot, write.order.Decree) {
+// limitSince lowers write.since to the decree after which an approval of write has continued the history. The decrees of an item
+// set no such bound: a discarded branch may have used the same ones.
+func (r *lossReplay) limitSince(write *candidate) {
+	for _, approval := range r.Approvals { // write.loss may precede a contradiction or a rebuild.
+		switch loss := approval.Loss; {
+		case loss == nil || loss != write.loss && !loss.HasReceipt(write.order.Ballot, write.order.Decree):
+		case loss.LastBallot != 0: // The history has used the decrees of a contradiction again.
 			write.since = min(write.since, loss.FirstDecree-1)
+		default:
+			write.since = min(write.since, max(loss.LastDecree, loss.BestCopy.Decree))
 		}
 	}
-	// The history continues after LastDecree, which can be below the decrees of an unheard rebuild.
-	if write.loss.IsOpen() {
-		write.since = min(write.since, write.loss.LastDecree)
+	if c := write.checkpoint; c != nil && c.loss.LastBallot != 0 {
+		write.since = min(write.since, c.loss.FirstDecree-1)
 	}
+}
+
+// boundWrite sets isUncertain and hasForeignVersion from the approvals.
+func (r *lossReplay) boundWrite(write *candidate) {
 	// Ballots never fall within one history. So this write is of another than the best copy, whose writes below since may be newer.
 	// After a fork, that can also hold within the decrees of the best copy.
 	if best := write.loss.BestCopy; write.order.Ballot < best.Ballot && (write.since > best.Decree || write.loss.IsOpen()) {
@@ -73,6 +82,9 @@ func (r *lossReplay) boundWrite(write *candidate) {
 }
 
 func (r *lossReplay) queueWrite(ctx context.Context, write candidate) error {
+	if write.isDuplicate {
+		return nil
+	}
 	r.boundWrite(&write)
 	if write.hasForeignVersion && write.Operation != api.OperationDamaged {
 		write.outcome = ""
@@ -101,10 +113,11 @@ func (r *lossReplay) sendPending(ctx context.Context) error {
 	err := group.Wait()
 	for _, write := range r.pending {
 		if write.outcome != "" && (!write.isInferred || write.outcome != OutcomePresent && write.outcome != OutcomeChanged) {
-			err = cmp.Or(err, r.Report(Result{
-				Key: write.Key, Operation: write.Operation, Decree: write.Decree, Committed: write.isCommitted, Outcome: write.outcome,
-				Reason: write.outcomeReason,
-			}))
+			result := Result{Key: write.Key, Operation: write.Operation, Decree: write.Decree, Committed: write.isCommitted, Outcome: write.outcome}
+			if write.outcome.NeedsReview() {
+				result.Reason = write.reviewReason
+			}
+			err = cmp.Or(err, r.Report(result))
 		}
 	}
 	r.pending = r.pending[:0]
@@ -119,6 +132,13 @@ func (r *lossReplay) sendWrite(ctx context.Context, write *candidate) (Outcome, 
 	}
 	if write.hasForeignVersion {
 		return OutcomeUndecidable, nil
+	}
+	if skipped := r.findSkippedWrite(write); skipped != nil {
+		write.isUncertain = true
+		write.reviewReason = fmt.Sprintf("it may be the replay of an older write than that of decree %d, which only other nodes have", skipped.order.Decree)
+		if isPresent, err := r.isPresent(ctx, write); err != nil || isPresent {
+			return OutcomeUndecidable, err
+		}
 	}
 	response, err := r.Store.Execute(ctx, r.newRequest(write))
 	switch {
@@ -140,11 +160,11 @@ func (r *lossReplay) sendWrite(ctx context.Context, write *candidate) (Outcome, 
 	return r.decideChangedKey(ctx, write)
 }
 
-// decideChangedKey asks the primary whether a later write has superseded write, if its key is a collection. A later write
-// of an element leaves the other elements, which write would have removed.
+// decideChangedKey asks the primary whether a later write has superseded write, if its key is a collection or the
+// application has resent a lost transaction. A later write of an element leaves the other elements, which write would have removed.
 func (r *lossReplay) decideChangedKey(ctx context.Context, write *candidate) (Outcome, error) {
 	comparison := router.Request{Operation: wire.OperationExists, Key: write.Key, Options: &wire.Options{Condition: wire.ConditionEqual}}
-	if _, err := r.Store.Execute(ctx, comparison); !errors.Is(err, router.ErrWrongType) {
+	if _, err := r.Store.Execute(ctx, comparison); !errors.Is(err, router.ErrWrongType) && (err != nil || len(r.resends) == 0) {
 		return OutcomeChanged, err
 	}
 	t := r.convertEntry(write)
@@ -153,7 +173,7 @@ func (r *lossReplay) decideChangedKey(ctx context.Context, write *candidate) (Ou
 	if err != nil || !results[0].Outcome.NeedsReview() {
 		return OutcomeChanged, err
 	}
-	write.outcomeReason = results[0].Reason
+	write.reviewReason = results[0].Reason
 	return results[0].Outcome, nil
 }
 

@@ -203,15 +203,20 @@ func (r *lossReplay) addTransactionKeys(entries []*candidate) {
 	}
 }
 
-// listTransactions returns the lost writes of r.orderedKeys, oldest first. copies are those of the checkpoints in sources.
+// listTransactions returns the lost writes of r.orderedKeys, oldest first. copies and sources are the results of listCopies.
 func (r *lossReplay) listTransactions(entries []*candidate, sources []*lostCheckpoint, copies []*lostTransaction) []*lostTransaction {
 	transactions := copies
 	for _, entry := range entries {
 		t := r.convertEntry(entry)
-		if slices.ContainsFunc(sources, func(c *lostCheckpoint) bool { return r.includesWrite(c, entry) }) {
-			t.outcome = OutcomeSuperseded
+		index := slices.IndexFunc(sources, func(c *lostCheckpoint) bool { return r.includesWrite(c, entry) })
+		if index < 0 || sources[index].supersedeTransaction(t) {
+			transactions = append(transactions, t)
 		}
-		transactions = append(transactions, t)
+	}
+	for _, t := range transactions { // A lost block may have an earlier write of one of its keys.
+		t.request.Replay.HasGap = slices.ContainsFunc(sources, func(c *lostCheckpoint) bool {
+			return slices.ContainsFunc(t.keys, func(key api.Text) bool { return api.ContainsKey(c.omitted, key) })
+		})
 	}
 	slices.SortStableFunc(transactions, func(a, b *lostTransaction) int {
 		return cmp.Or(r.compareAge(&a.candidate, &b.candidate), cmp.Compare(a.order.Ballot, b.order.Ballot))

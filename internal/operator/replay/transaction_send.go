@@ -101,7 +101,7 @@ func (r *lossReplay) replayTransactions(ctx context.Context, transactions []*los
 			if r.DryRun && index > 0 { // Its input may be an effect of the earlier ones, which a dry run does not apply.
 				t.request.Replay.ResultHash = 0
 			}
-			t.request.Replay.HasGap = slices.ContainsFunc(t.keys, func(key api.Text) bool { return gaps[string(key)] })
+			t.request.Replay.HasGap = t.request.Replay.HasGap || slices.ContainsFunc(t.keys, func(key api.Text) bool { return gaps[string(key)] })
 			results, err := r.sendTransaction(ctx, t, r.DryRun)
 			reportMutex.Lock()
 			for _, result := range results {
@@ -123,21 +123,39 @@ var outcomesByResult = map[model.ReplayResult]Outcome{
 	model.ReplayRepeated: OutcomePresent, model.ReplayResent: OutcomePresent,
 }
 
+func (t *lostTransaction) listParts() []*lostTransaction {
+	return append([]*lostTransaction{t}, t.following...)
+}
+
+// encodeRequest returns the value of the request for t and t.following.
+func (t *lostTransaction) encodeRequest(needsEvidence bool) []byte {
+	replay := t.request.Replay
+	replay.NeedsEvidence, replay.Following = needsEvidence, nil
+	for _, part := range t.following {
+		replay.Following = append(replay.Following, model.ReplayPart{Key: part.keys[0], Transaction: model.Append(nil, &part.request)})
+	}
+	return model.Append(nil, &t.request)
+}
+
+// isRefusal reports whether err becomes an outcome in sendTransaction.
+func isRefusal(err error) bool {
+	return errors.Is(err, router.ErrDamaged) || errors.Is(err, router.ErrInvalid)
+}
+
 // sendTransaction returns the results of t and of t.following.
 func (r *lossReplay) sendTransaction(ctx context.Context, t *lostTransaction, isDryRun bool) (results []Result, err error) {
-	parts := append([]*lostTransaction{t}, t.following...)
+	parts := t.listParts()
 	for _, part := range parts {
 		results = append(results, Result{
 			Key: part.keys[0], OtherKeys: part.keys[1:], Operation: part.Operation, Decree: part.order.Decree, Committed: part.isCommitted, Outcome: part.outcome,
 		})
-		if part != t {
-			t.request.Replay.Following = append(t.request.Replay.Following, model.ReplayPart{Key: part.keys[0], Transaction: model.Append(nil, &part.request)})
-		}
 	}
 	if t.outcome != "" {
 		return results, nil
+	} else if err := r.withholdAfterResend(ctx, t); err != nil {
+		return nil, err
 	}
-	request := router.Request{Operation: wire.OperationTransaction, Key: t.keys[0], Value: model.Append(nil, &t.request)}
+	request := router.Request{Operation: wire.OperationTransaction, Key: t.keys[0], Value: t.encodeRequest(false)}
 	if isDryRun {
 		request.Operation = wire.OperationQuery
 	}

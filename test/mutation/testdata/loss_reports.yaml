@@ -72,14 +72,14 @@
   test: TestEachLostEntryHasOneOutcome
 - name: replay_of_a_contradiction_starts_at_its_first_decree
   file: operator/replay/send.go
-  text: 'loss.HasReceipt(write.order.Ballot, write.order.Decree)'
-  replacement: 'false'
+  text: 'write.since = min(write.since, loss.FirstDecree-1)'
+  replacement: ''
   package: operator/replay
   test: TestContradictionYieldsToEveryWriteSinceItsFirstDecree
 - name: replay_asks_every_contradiction
   file: operator/replay/send.go
   text: 'loss.HasReceipt(write.order.Ballot, write.order.Decree)'
-  replacement: 'loss == write.loss'
+  replacement: 'false'
   package: operator/replay
   test: TestContradictionYieldsToLaterWritesUnderAnEarlierApproval
 - name: replay_infers_no_delete_from_a_lost_block

@@ -6,7 +6,7 @@
   test: TestReplayOfAWriteAboveTheReportYieldsOnlyToLaterWrites
 - name: replay_above_the_report_yields_to_later_writes
   file: operator/replay/send.go
-  text: 'if write.loss.IsOpen() {'
-  replacement: 'if false {'
+  text: 'write.since = min(write.since, max(loss.LastDecree, loss.BestCopy.Decree))'
+  replacement: ''
   package: operator/replay
   test: TestReplayOfAWriteAboveTheReportYieldsOnlyToLaterWrites

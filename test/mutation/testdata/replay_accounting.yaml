@@ -1,0 +1,36 @@
+- name: replay_yields_to_writes_after_the_approval
+  file: operator/replay/checkpoint.go
+  text: 'r.limitSince(result)'
+  replacement: ''
+  package: operator/replay
+  test: TestCheckpointOfADiscardedBranchYieldsToWritesAfterTheApproval
+- name: replay_withholds_a_write_below_a_lost_block
+  file: operator/replay/order.go
+  text: 'if r.mayHideLaterWrite(checkpoints, newest) {'
+  replacement: 'if false {'
+  package: operator/replay
+  test: TestEachIntactLostWriteHasOneOutcome
+- name: replay_reports_a_block_that_no_item_replaces
+  file: operator/replay/lost_blocks.go
+  text: 'c.lastUnlogged <= donor.CheckpointDecree &&'
+  replacement: ''
+  package: operator/replay
+  test: TestEachIntactLostWriteHasOneOutcome
+- name: replay_lists_a_transaction_in_a_lost_block
+  file: operator/replay/sources.go
+  text: 'if api.ContainsKey(c.omitted, key) {'
+  replacement: 'if false {'
+  package: operator/replay
+  test: TestTransactionInALostBlockIsSentFromAnotherItemOrListed
+- name: replay_lists_a_lost_replay_of_an_older_write
+  file: operator/replay/send.go
+  text: 'skipped != nil {'
+  replacement: 'skipped != nil && false {'
+  package: operator/replay
+  test: TestLostReplayOfAnOlderWriteSupersedesNoNewerOne
+- name: replay_takes_no_resend_for_a_later_write
+  file: operator/replay/resends.go
+  text: 'slices.ContainsFunc(evidence.LaterWrites, r.includesResend)'
+  replacement: 'slices.ContainsFunc(evidence.LaterWrites[:0], r.includesResend)'
+  package: ../test/process
+  test: TestLostTransactionsAreReplayedOnceOrListed
