@@ -1,10 +1,15 @@
 # shellcheck shell=bash
 # Defines the lanes. A lane is a function run_NAME_lane, which has core_count cores to itself.
 
-# NAME:CORE_COUNT, in the order in which the lanes start as cores become free: the longest first.
-readonly lanes=(race:10 mutants:10 tests:12 promises:12 simulations:10 upgrade:6 overload:4 static:4)
+# A stage is a list of NAME:CORE_COUNT, and starts when the previous one has ended. The lanes share one disk, so those that
+# write much to it do not run beside those whose clusters need its syncs in time.
+readonly stages=(
+	'mutants:16 simulations:12 static:4'
+	'race:20 tests:12'
+	'promises:12 upgrade:16 overload:4'
+)
 
-readonly last_release=56ceeca
+readonly last_release=3dd9de4
 # Packages that have no goroutines or only drive other processes, in which the race detector can find nothing.
 readonly sequential_packages='/(spec|test/(clients|kernel|mutation|upgrade)|model|config|wire|node|replica|state|planner|report|placement|recovery|damage|incident|sim)$'
 
@@ -110,12 +115,12 @@ configure_kernel_tests() {
 
 test_rolling_upgrade() {
 	if git cat-file -e "$last_release^{commit}" 2>/dev/null; then
-		go test ./test/upgrade -run TestRollingUpgrade -rolling
+		go test ./test/upgrade -run TestRollingUpgrade -rolling -timeout 1h
 	else
 		echo "== The rolling upgrade is not tested: it needs commit $last_release in the history."
 	fi
 }
 
 test_concurrent_packages() {
-	go list ./... | grep -Ev "$sequential_packages" | xargs go test -race -p $(((core_count + 1) / 2)) -timeout 1h
+	go list ./... | grep -Ev "$sequential_packages" | xargs go test -race -p $(((core_count + 2) / 3)) -timeout 1h
 }

@@ -1,5 +1,4 @@
-// Package upgrade tests the upgrades from the released commits 96aa0f9, 877d2b1 and 56ceeca. It imports no other package of this
-// module.
+// Package upgrade tests the upgrades from the released commits 96aa0f9, 877d2b1, 56ceeca and 3dd9de4.
 //
 //	go test ./test/upgrade
 //	go test ./test/upgrade -run TestRollingUpgrade -rolling
@@ -9,6 +8,6 @@
 // as that commit wrote it: a cluster file, NAME/data of each process, and expected.json.
 //
 // The other two build a released commit from the repository's history, and need git and tar. The second runs 56ceeca
-// beside the current binary under load. The third writes the archives, and requires the released binary to pass the same
+// and 3dd9de4 beside the current binary under load. The third writes the archives, and requires the released binary to pass the same
 // checks. It needs unshare too. Never regenerate an archive to make a test pass.
 package upgrade

@@ -21,7 +21,7 @@ import (
 var generatedCommit = flag.String("generate", "", "write the golden directories of this released commit")
 
 // dataPathPattern matches what a deployment has on its disks. The marker belongs to the fault layer.
-var dataPathPattern = regexp.MustCompile(`^(cluster\.yaml|expected\.json|` + objectStoreDirectory + `(/.*)?|\w+/data(/(identity|log|tables|quarantine|raft)(/.*)?)?)$`)
+var dataPathPattern = regexp.MustCompile(`^(cluster\.yaml|expected\.json|` + objectStoreDirectory + `(/.*)?|\w+/data(/(identity|log|tables|quarantine|raft|metadata|scrub)(/.*)?)?)$`)
 
 // generator brings a local cluster of the released binary into one state, and tracks what it must show afterwards.
 type generator struct {
@@ -40,7 +40,7 @@ func TestGenerateGoldenDirectories(t *testing.T) {
 			t.Parallel()
 			archive := generateArchive(t, binary, golden)
 			c, restartProcesses := startGoldenDirectory(t, binary, golden, archive)
-			c.verifyGoldenDirectory(restartProcesses)
+			c.verifyGoldenDirectory(restartProcesses, false)
 			require.NoError(t, os.WriteFile(golden.getArchivePath(*generatedCommit), archive, 0o644))
 		})
 	}

@@ -60,10 +60,14 @@ var goldenDirectories = []goldenDirectory{
 
 // listGoldenDirectories returns the states in which commit can leave a cluster.
 func listGoldenDirectories(commit string) []goldenDirectory {
-	if commit == firstRelease || commit == secondRelease {
+	switch commit {
+	case firstRelease, secondRelease:
 		return goldenDirectories
+	case thirdRelease:
+		return append(slices.Clip(goldenDirectories), archivedDirectory)
+	default:
+		return slices.Concat(listGoldenDirectories(thirdRelease), version4Directories)
 	}
-	return append(slices.Clip(goldenDirectories), archivedDirectory)
 }
 
 // generateTables leaves two tables in each partition, and entries that no table holds.

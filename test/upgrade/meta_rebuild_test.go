@@ -13,7 +13,7 @@ import (
 // The members of a released cluster have lost their disks, and the new binary is the first to start.
 func TestForcedRebuildKeepsTheDataOfEachRelease(t *testing.T) {
 	binary := buildBinary(t, "../..")
-	for _, commit := range []string{firstRelease, secondRelease, lastRelease} {
+	for _, commit := range []string{firstRelease, secondRelease, thirdRelease} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			archive, err := os.ReadFile(goldenDirectory{name: "stopped"}.getArchivePath(commit))

@@ -36,9 +36,16 @@ func generateArchived(g *generator) {
 
 func TestArchiveOfTheLastReleaseIsRestoredAndContinued(t *testing.T) {
 	t.Parallel()
-	packed, err := os.ReadFile(archivedDirectory.getArchivePath(lastRelease))
+	binary := buildBinary(t, "../..")
+	for _, commit := range []string{thirdRelease, lastRelease} {
+		t.Run(commit, func(t *testing.T) { verifyArchiveOfRelease(t, binary, commit) })
+	}
+}
+
+func verifyArchiveOfRelease(t *testing.T, binary, commit string) {
+	packed, err := os.ReadFile(archivedDirectory.getArchivePath(commit))
 	require.NoError(t, err)
-	c, _ := startGoldenDirectory(t, buildBinary(t, "../.."), archivedDirectory, packed)
+	c, _ := startGoldenDirectory(t, binary, archivedDirectory, packed)
 	expected := c.readExpectation().Replies
 	c.requireRestoredReplies(expected)
 

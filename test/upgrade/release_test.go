@@ -13,9 +13,16 @@ import (
 const (
 	firstRelease  = "96aa0f9"
 	secondRelease = "877d2b1"
-	// lastRelease is the commit from which the upgrade rolls.
-	lastRelease = "56ceeca"
+	thirdRelease  = "56ceeca"
+	lastRelease   = "3dd9de4"
+	// currentVersion is the highest cluster version of this source, as a JSON number.
+	currentVersion = 5.0
 )
+
+var releases = []string{firstRelease, secondRelease, thirdRelease, lastRelease}
+
+// rollingVersions has the cluster version of each release from which the upgrade rolls, as a JSON number.
+var rollingVersions = map[string]float64{thirdRelease: 3, lastRelease: 4}
 
 // extractRelease returns a temporary directory with the source of commit.
 func extractRelease(t *testing.T, commit string) (sourceDirectory string) {
@@ -34,7 +41,7 @@ func buildBinary(t *testing.T, sourceDirectory string) string {
 	return binary
 }
 
-// makeDecoderStrict changes the source of lastRelease to panic on a message that it cannot decode. The released binary
+// makeDecoderStrict changes the source of a release to panic on a message that it cannot decode. The released binary
 // only closes the connection, which a retry can hide.
 func makeDecoderStrict(t *testing.T, sourceDirectory string) {
 	const signature = "func DecodeMessage(data []byte) (Message, error) {"

@@ -20,12 +20,13 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
-var runsRollingUpgrade = flag.Bool("rolling", false, "run the rolling upgrade from commit "+lastRelease)
+var runsRollingUpgrade = flag.Bool("rolling", false, "run the rolling upgrades from the commits "+thirdRelease+" and "+lastRelease)
 
 // rollingCluster is a cluster under load whose processes each run the old or the new binary.
 type rollingCluster struct {
 	*cluster
 	oldBinary, newBinary  string
+	oldVersion            float64
 	sharedMemoryDirectory string
 	// expected holds the keys that each step overwrites, and stepCount counts those steps.
 	expected  replies
@@ -37,7 +38,14 @@ func TestRollingUpgrade(t *testing.T) {
 	if !*runsRollingUpgrade {
 		t.Skip("needs -rolling")
 	}
-	sourceDirectory, newBinary := extractRelease(t, lastRelease), buildBinary(t, "../..")
+	newBinary := buildBinary(t, "../..")
+	for _, commit := range slices.Sorted(maps.Keys(rollingVersions)) {
+		t.Run(commit, func(t *testing.T) { verifyRollingUpgrades(t, commit, newBinary) })
+	}
+}
+
+func verifyRollingUpgrades(t *testing.T, commit, newBinary string) {
+	sourceDirectory := extractRelease(t, commit)
 	oldBinaries := map[string]string{"released": buildBinary(t, sourceDirectory)}
 	makeDecoderStrict(t, sourceDirectory)
 	oldBinaries["strict"] = buildBinary(t, sourceDirectory)
@@ -47,21 +55,22 @@ func TestRollingUpgrade(t *testing.T) {
 	})
 	// Each order leaves old and new nodes under members of one program.
 	orders := map[string][]string{"members_first": {"m0", "m1", "m2", "n0", "n1"}, "nodes_first": {"n0", "n1"}}
-	// lastRelease has no remote marks by default. With them, the strict decoder also gets the messages to and from mark holders.
+	// Neither release has remote marks by default. With them, the strict decoder also gets the messages to and from mark holders.
 	holderCounts := map[string]int{"released": 0, "strict": 3}
 	for variant, oldBinary := range oldBinaries {
 		for order, firstNames := range orders {
 			t.Run(variant+"/"+order, func(t *testing.T) {
 				t.Parallel()
-				startRollingCluster(t, oldBinary, newBinary, holderCounts[variant]).verifyUpgrade(firstNames)
+				startRollingCluster(t, oldBinary, newBinary, rollingVersions[commit], holderCounts[variant]).verifyUpgrade(firstNames)
 			})
 		}
 	}
 }
 
-func startRollingCluster(t *testing.T, oldBinary, newBinary string, holderCount int) *rollingCluster {
+func startRollingCluster(t *testing.T, oldBinary, newBinary string, oldVersion float64, holderCount int) *rollingCluster {
 	c := &rollingCluster{
-		cluster: &cluster{t: t, binary: oldBinary, directory: t.TempDir()}, oldBinary: oldBinary, newBinary: newBinary, expected: replies{},
+		cluster: &cluster{t: t, binary: oldBinary, directory: t.TempDir()}, oldBinary: oldBinary, newBinary: newBinary,
+		oldVersion: oldVersion, expected: replies{},
 	}
 	c.requireSuccess(nil, "init --cluster %s --nodes 4 --racks 4 --partitions %d --set log_size=4MiB --set mark_holders=%d",
 		c.getClusterFile(), partitionCount, holderCount)
@@ -72,7 +81,7 @@ func startRollingCluster(t *testing.T, oldBinary, newBinary string, holderCount 
 	localtest.PrintLogsOnFailure(t, c.directory)
 	t.Cleanup(c.killProcesses)
 	c.startProcesses(c.sharedMemoryDirectory)
-	c.requireSuccess(nil, "bootstrap")
+	c.waitForSuccess("bootstrap") // Its timeout can end before the processes have created their files.
 	c.verifyService("the bootstrap")
 	return c
 }
@@ -100,7 +109,7 @@ func (c *rollingCluster) verifyUpgrade(firstNames []string) {
 	c.restartProcesses(c.newBinary, slices.Concat(firstNames, c.listProcesses())...)
 	c.binary = c.newBinary
 	c.waitForSuccess("upgrade finalize")
-	c.requireOutputs(map[string]any{"status": map[string]any{"cluster_version": 4.0}})
+	c.requireOutputs(map[string]any{"status": map[string]any{"cluster_version": currentVersion}})
 	c.failNode("n0", false)
 	c.failNode("n2", true)
 	c.cutPower()
@@ -155,9 +164,9 @@ func (c *rollingCluster) restartProcesses(binary string, names ...string) {
 
 // waitForProcess waits until status shows the program that the named process runs.
 func (c *rollingCluster) waitForProcess(name string) {
-	list, expected := "metas", map[string]any{"name": name, "max_cluster_version": 3.0}
+	list, expected := "metas", map[string]any{"name": name, "max_cluster_version": c.oldVersion}
 	if c.processes[name].Path == c.newBinary {
-		expected["max_cluster_version"] = 4.0
+		expected["max_cluster_version"] = currentVersion
 	}
 	if isNode(name) {
 		list, expected["alive"], expected["draining"] = "nodes", true, false
@@ -199,10 +208,13 @@ func (c *rollingCluster) verifyCommands(binary string) {
 	} {
 		c.waitForSuccess(commandLine)
 	}
-	var report loadReport
-	c.requireSuccess(&report, "load --duration 300ms --rate 300 --conditional-share 0.5 --no-history")
-	require.Positive(c.t, report.Total.Writes.Count)
-	require.Empty(c.t, report.Total.Errors)
+	// A stalled disk can time writes out, and remove backups. Any other error fails at once.
+	c.waitUntil("a load has writes and no error", func() string {
+		var report loadReport
+		c.requireSuccess(&report, "load --duration 300ms --rate 300 --conditional-share 0.5 --no-history")
+		require.Subset(c.t, []string{"TRYAGAIN", "UNKNOWN", "READONLY"}, slices.Collect(maps.Keys(report.Total.Errors)))
+		return describeUnless(report.Total.Writes.Count > 0 && len(report.Total.Errors) == 0, report.Total)
+	})
 }
 
 type loadReport struct {

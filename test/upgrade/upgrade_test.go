@@ -16,7 +16,7 @@ import (
 
 func TestGoldenDirectoriesOpenWhole(t *testing.T) {
 	binary := buildBinary(t, "../..")
-	for _, commit := range []string{firstRelease, secondRelease, lastRelease} {
+	for _, commit := range releases {
 		verifyRelease(t, binary, commit)
 	}
 }
@@ -36,7 +36,7 @@ func verifyRelease(t *testing.T, binary, commit string) {
 					c.requireSuccess(&bootstrap, "bootstrap")
 					require.False(t, bootstrap.Created, "bootstrap created the partitions of an existing cluster")
 				}
-				c.verifyGoldenDirectory(restartProcesses)
+				c.verifyGoldenDirectory(restartProcesses, runsBootstrap && commit == lastRelease)
 				c.requireOutputs(map[string]any{"settings": map[string]any{"settings": map[string]any{"isolation_timeout": "5s"}}})
 			})
 		}
@@ -86,8 +86,8 @@ func (c *cluster) readExpectation() (expected expectation) {
 }
 
 // verifyGoldenDirectory requires the recorded state, also after a scrub, new tables and a restart. It then approves the
-// remaining losses, and requires a cluster without damage.
-func (c *cluster) verifyGoldenDirectory(restartProcesses func()) {
+// remaining losses, and requires a cluster without damage. With finalizes, the last writes and restart follow "salvor upgrade finalize".
+func (c *cluster) verifyGoldenDirectory(restartProcesses func(), finalizes bool) {
 	expected := c.readExpectation()
 	requireExpectedState := func() {
 		c.requireReplies(expected.Replies)
@@ -135,6 +135,9 @@ func (c *cluster) verifyGoldenDirectory(restartProcesses func()) {
 	maps.Copy(expected.Replies, expected.RepliesAfterApproval)
 	expected.DeadCount, expected.OutputsBeforeApproval = 0, nil
 	requireExpectedState()
+	if finalizes {
+		c.waitForSuccess("upgrade finalize")
+	}
 	writeKeys(generateValues(keyPrefix, keyCount, 7, "overwritten"))
 	writeKeys(generateValues(keyPrefix, keyCount, 11, "").replaceAll(absentReply))
 	writeTables("e")

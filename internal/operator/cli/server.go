@@ -26,6 +26,8 @@ func newNodeCommand() *cobra.Command {
 	trustFsync := command.Flags().Bool("trust-fsync", false,
 		"let this node alone prove a recovery after a power cut; only for drives with power-loss protection")
 	allowsIPv6 := command.Flags().Bool("allow-ipv6-client-address", false, "accept an IPv6 literal as client_address, with which node-redis cannot fail over")
+	command.Flags().Bool("prefer-latency", true, "")
+	cobra.CheckErr(command.Flags().MarkDeprecated("prefer-latency", "a node always sends each message at once"))
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		cluster, err := loadCluster(command)
 		if err != nil {

@@ -79,3 +79,7 @@ func TestServerRefusesTheDirectoryOfTheOtherRole(t *testing.T) {
 	require.Contains(t, runCommandLine(t, "node", "--name", "n0", "--data-dir", metaDirectory).stderr,
 		"holds the data of 'salvor meta'")
 }
+
+func TestNodeAcceptsTheFlagsOfTheLastRelease(t *testing.T) {
+	require.NoError(t, newNodeCommand().ParseFlags([]string{"--prefer-latency"}))
+}

@@ -286,7 +286,7 @@ func TestUpgradeNeedsItsHoldersAndStopsNoWrite(t *testing.T) {
 		require.EqualValues(s.t, 3, s.GetLeader().GetSettings().ClusterVersion)
 		requests.fate = sim.Deliver
 		s.Run(2 * time.Second)
-		require.Equal(s.t, model.ConfirmedLogVersion, s.GetLeader().GetSettings().ClusterVersion)
+		require.Equal(s.t, model.MaxClusterVersion, s.GetLeader().GetSettings().ClusterVersion)
 		s.loseMetadata()
 		require.True(s.t, s.rebuildMetadata().Proven)
 		s.verifyLosslessRecovery()
