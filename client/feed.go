@@ -45,7 +45,7 @@ type Feed struct {
 	now time.Duration
 }
 
-// OpenFeed follows all partitions from cursor on. It needs cluster version 4.
+// OpenFeed follows all partitions from cursor on. It needs cluster version 5.
 func (c *Client) OpenFeed(cursor FeedCursor) (*Feed, error) {
 	return c.OpenPartitionFeed(cursor, 0, c.PartitionCount()-1)
 }

@@ -26,7 +26,7 @@ func (h *blockHashes) matchesBlock(block int64, content []byte) bool {
 	return h.first <= block && block < h.getEnd() && binary.LittleEndian.Uint64(h.data[(block-h.first)*blockHashSize:]) == xxh3.Hash(content)
 }
 
-// addProperties takes those of the next index entry: an identifier, a length and the hashes. The tables of 56ceeca have none.
+// addProperties takes those of the next index entry: an identifier, a length and the hashes. The tables of 3dd9de4 and earlier have none.
 func (h *blockHashes) addProperties(properties []byte) {
 	if len(properties) > 0 {
 		_, lengthSize := binary.Uvarint(properties[1:])
