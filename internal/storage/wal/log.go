@@ -90,6 +90,8 @@ type Log struct {
 	// spares is the empty segments.
 	spares         []fileName
 	lastFileNumber uint64
+	// awaitedSectorCount is the size of the unwritten records while Sync waits for a spare, and otherwise 0.
+	awaitedSectorCount int
 	// peakBatchSectorCount is the measure of the write rate. It decays as segments fill.
 	peakBatchSectorCount int
 	// peakLiveSectorCount decays with each SetLiveSize.

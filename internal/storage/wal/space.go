@@ -20,6 +20,8 @@ const (
 	spareCount = 2
 	// minSegmentSectorCount is 64 KiB.
 	minSegmentSectorCount = 16
+	// maxSegmentCount is the number of the smallest segments that fill MaxSize.
+	maxSegmentCount = 512
 	// backgroundWriteSize bounds the bytes of a spare or a side file that a commit waits for on the device.
 	backgroundWriteSize = 512 << 10
 )
@@ -55,7 +57,8 @@ func (l *Log) NeedsPreallocation() bool {
 	return len(l.spares) < spareCount && l.failure == nil && !l.refusesWrites()
 }
 
-// Preallocate creates the missing spare segments, which Sync otherwise creates while commits wait.
+// Preallocate creates the missing spare segments, which Sync otherwise creates while commits wait. If a commit
+// starts to wait meanwhile, it creates no further one, and NeedsPreallocation stays true.
 // On a full disk the error matches ErrNoSpace, and the caller retries after a delay. Any other error
 // is permanent.
 func (l *Log) Preallocate() error {
@@ -64,14 +67,14 @@ func (l *Log) Preallocate() error {
 	return l.replenishSpares()
 }
 
-// replenishSpares requires l.allocationMutex.
+// replenishSpares returns early while a commit awaits a spare, because that commit needs l.allocationMutex, which it requires.
 func (l *Log) replenishSpares() error {
 	for {
 		l.mutex.Lock()
-		failure, isComplete := l.failure, len(l.spares) >= spareCount
+		failure, isComplete, isAwaited := l.failure, len(l.spares) >= spareCount, l.awaitedSectorCount > 0
 		l.isDiskFull = l.isDiskFull && !isComplete
 		l.mutex.Unlock()
-		if failure != nil || isComplete {
+		if failure != nil || isComplete || isAwaited {
 			return failure
 		}
 		if err := l.addSpare(0); err != nil {
@@ -92,7 +95,7 @@ func (l *Log) classifyError(err error) error {
 // It follows the size of the log, because Open reads the spares too, and the size of the batches,
 // because the reserve must hold those that are in flight. It requires l.mutex.
 func (l *Log) getSegmentSectorCount() int {
-	count := max(l.usedSectorCount/8, 4*l.peakBatchSectorCount, l.maxSectorCount/512)
+	count := max(l.usedSectorCount/8, 4*l.peakBatchSectorCount, l.maxSectorCount/maxSegmentCount)
 	return max(min(count, l.maxSectorCount/32, l.getSectorLimit()/4), minSegmentSectorCount)
 }
 
@@ -103,7 +106,7 @@ func (l *Log) addSpare(requiredSectorCount int) error {
 	l.mutex.Unlock()
 	isRecycled, err := l.reuseFreeFile(&name, requiredSectorCount)
 	if err == nil && !isRecycled {
-		err = l.writeTemporaryFile(name, l.createFile, func(file vfs.File) error { return writeBlanks(file, name, 0, name.sectorCount) })
+		err = l.createSpareFile(&name)
 	}
 	if err == nil {
 		err = l.publishFile(name)
@@ -117,6 +120,39 @@ func (l *Log) addSpare(requiredSectorCount int) error {
 		l.isDiskFull = true
 	}
 	return err
+}
+
+// createSpareFile fills the temporary file of name with blanks. It ends the file early, and reduces name's size, once that
+// satisfies a waiting commit: on a slow disk the rest would take seconds, in which no write of the node succeeds.
+func (l *Log) createSpareFile(name *fileName) error {
+	planned := *name
+	err := l.writeTemporaryFile(planned, l.createFile, func(file vfs.File) (err error) {
+		for name.sectorCount = 0; err == nil && name.sectorCount < planned.sectorCount && !l.satisfiesWaitingCommit(name.sectorCount); {
+			start := name.sectorCount
+			name.sectorCount = min(start+backgroundWriteSize/vfs.SectorSize, planned.sectorCount)
+			err = writeBlanks(file, planned, start, name.sectorCount)
+		}
+		return err
+	})
+	if err == nil && *name != planned {
+		if err = l.fs.Rename(planned.makeTemporary(l.id).getPath(), name.makeTemporary(l.id).getPath()); err != nil {
+			l.obsolete = append(l.obsolete, planned.makeTemporary(l.id))
+		}
+	}
+	return err
+}
+
+// satisfiesWaitingCommit reports whether a commit awaits a spare, and one of sectorCount would hold all pending records.
+func (l *Log) satisfiesWaitingCommit(sectorCount int) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.awaitedSectorCount > 0 && sectorCount >= max(l.awaitedSectorCount+l.incoming.countRequiredSectors(), l.maxSectorCount/maxSegmentCount)
+}
+
+func (l *Log) setAwaitedSectorCount(sectorCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.awaitedSectorCount = sectorCount
 }
 
 // reuseFreeFile gives the temporary name of name to a free file of at least requiredSectorCount, and sets
@@ -229,8 +265,10 @@ func (l *Log) activateSpare(requiredSectorCount int) error {
 		segment = l.useSpare(requiredSectorCount)
 	}
 	if segment == nil {
+		l.setAwaitedSectorCount(max(requiredSectorCount, l.unwritten.countRequiredSectors()+regionGap))
 		l.allocationMutex.Lock()
 		defer l.allocationMutex.Unlock()
+		defer l.setAwaitedSectorCount(0)
 		// A concurrent Preallocate may have added the spare while this call waited.
 		if segment = l.useSpare(requiredSectorCount); segment == nil {
 			if err := l.addSpare(requiredSectorCount); err != nil {
