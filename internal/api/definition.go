@@ -9,6 +9,9 @@ import (
 // ErrBootstrapIncomplete starts the message with which the leader refuses a bootstrap that may succeed later.
 var ErrBootstrapIncomplete = errors.New("a bootstrap needs every node of the cluster file to be running")
 
+// BootstrapPendingPrefix starts the message of a leader whose bootstrap has begun and continues without a further request.
+const BootstrapPendingPrefix = "the bootstrap has not finished"
+
 // Bootstrap is the result of PathBootstrap.
 type Bootstrap struct {
 	// Created is false if the cluster already had its partitions, and nothing was changed.

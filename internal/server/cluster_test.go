@@ -21,7 +21,11 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
-const testTimeout = 20 * time.Second
+const (
+	testTimeout = 20 * time.Second
+	// startTimeout only ends a hang: a start needs dozens of syncs in sequence, and no test measures it.
+	startTimeout = 2 * time.Minute
+)
 
 // testCluster is one member and three nodes inside this process, on real listeners.
 type testCluster struct {
@@ -99,9 +103,12 @@ func startTestCluster(t *testing.T, usesTLS bool) *testCluster {
 }
 
 func (c *testCluster) waitUntilHealthy() {
-	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+	ctx, cancel := context.WithTimeout(c.t.Context(), startTimeout)
 	defer cancel()
 	_, err := c.openAdminClient("operator").Bootstrap(ctx)
+	for err != nil && ctx.Err() == nil && admin.IsRepeatableBootstrapFailure(err.Error()) {
+		_, err = c.openAdminClient("operator").Bootstrap(ctx)
+	}
 	require.NoError(c.t, err)
 	require.NoError(c.t, c.openAdminClient("operator").WaitUntilHealthy(ctx))
 }

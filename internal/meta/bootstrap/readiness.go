@@ -3,6 +3,7 @@ package bootstrap
 import (
 	"fmt"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
@@ -15,12 +16,16 @@ func (b *Bootstrapper) CheckReady(partition *model.PartitionID) error {
 		return fmt.Errorf("%w: %s; check that every data directory is mounted, and if so run `salvor meta rebuild`", leadership.ErrRolledBack, b.State.Rollback)
 	case !b.IsHalted() && b.definitions.GetNewest() == nil && b.Now()-b.StartedAt >= leadership.SettleTimeout:
 		return leadership.ErrNotBootstrapped
+	case b.State.Definition == nil && b.definitions.GetNewest() != nil && !b.IsHalted():
+		return newPendingError("the metadata members are storing the definition")
 	case b.State.Definition == nil:
 		return leadership.ErrNotLeader
 	case partition != nil && int(*partition) >= b.GetDefinition().Partitions:
 		return fmt.Errorf("partition %d does not exist: the cluster has partitions 0 to %d", *partition, b.GetDefinition().Partitions-1)
 	case !b.IsHalted() && !b.bootstrapped:
-		return fmt.Errorf("the new cluster waits for all its nodes to start: %w", leadership.ErrNotLeader)
+		return newPendingError("the new cluster waits for all its nodes to start and register" + b.describeUnregisteredNodes())
+	case !b.IsHalted() && b.IsSettled() && b.partitions.GetCount() == 0:
+		return newPendingError("the metadata members are storing the partitions")
 	case b.IsHalted() || !b.IsSettled() || b.partitions.GetCount() == 0:
 		return leadership.ErrNotLeader
 	case b.nodes.HasPresumedNodes():
@@ -28,4 +33,18 @@ func (b *Bootstrapper) CheckReady(partition *model.PartitionID) error {
 	default:
 		return nil
 	}
+}
+
+// newPendingError returns an error that the operator's client shows, instead of reporting that no leader has answered.
+func newPendingError(cause string) error {
+	return leadership.WaitError(fmt.Sprintf("%s: %s. It continues by itself; repeat the command to wait for it", api.BootstrapPendingPrefix, cause))
+}
+
+func (b *Bootstrapper) describeUnregisteredNodes() string {
+	for _, session := range b.nodes.ListSessions() {
+		if name := b.GetNodeName(session.GetNode()); name != "" && !session.IsLive() {
+			return ", such as " + name
+		}
+	}
+	return ""
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
@@ -12,6 +13,12 @@ import (
 )
 
 const pollInterval = 50 * time.Millisecond
+
+// IsRepeatableBootstrapFailure reports whether message, the error of a bootstrap, means only that processes are slow or still start.
+func IsRepeatableBootstrapFailure(message string) bool {
+	return strings.Contains(message, ErrNoLeader.Error()) || strings.Contains(message, api.ErrBootstrapIncomplete.Error()) ||
+		strings.Contains(message, api.BootstrapPendingPrefix)
+}
 
 // WaitUntilHealthy polls the status, through any outage of the metadata service, until every partition is
 // healthy or ctx ends.

@@ -100,7 +100,7 @@ func (c *Cluster) runBootstrap(ctx context.Context) error {
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case !strings.Contains(message, admin.ErrNoLeader.Error()) && !strings.Contains(message, api.ErrBootstrapIncomplete.Error()):
+		case !admin.IsRepeatableBootstrapFailure(message):
 			return fmt.Errorf("%s bootstrap: %w: %s", c.executable, err, message)
 		}
 	}
