@@ -125,6 +125,8 @@ func runOnFreshCluster(
 	if d.admin, err = admin.OpenClient(d.cluster.Config, ""); err != nil {
 		return nil, err
 	}
+	// Every request of a step may be repeated, so a slow election or a stalled disk fails it only after the scenario's timeout.
+	d.admin.ElectionTimeout, d.admin.RequestTimeout = max(d.admin.ElectionTimeout, scenario.Timeout), max(d.admin.RequestTimeout, scenario.Timeout)
 	d.report, d.preloadedSizes = d.newReport(), make([]int64, d.cluster.Config.Partitions)
 	d.printProgress("starting %d nodes in %d racks, with %d partitions and seed %d",
 		d.report.Nodes, d.report.Racks, d.report.Partitions, options.Seed)

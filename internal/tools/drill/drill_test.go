@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
@@ -79,6 +80,7 @@ func TestDrillsOnRealProcesses(t *testing.T) {
 		"large writes on slow disks":   testLargeWritesOnSlowDisks,
 		"destroyed racks with parcels": testDestroyedRacksWithParcels,
 		"approval after a slow start":  testApprovalAfterSlowStart,
+		"lone survivor with marks":     testLoneSurvivorWithMarks,
 	}
 	for _, name := range ListBuiltIns() {
 		tests[name] = func(t *testing.T, executable string) {
@@ -208,6 +210,17 @@ steps:
 	require.NoError(t, err)
 	require.True(t, report.Passed, report.Failures)
 	require.Zero(t, report.Losses.ImpactCounts[triage.ImpactRestartsEmpty.String()])
+}
+
+// The marks prove the survivors, so only the copying of their tables reveals the lost blocks.
+func testLoneSurvivorWithMarks(t *testing.T, executable string) {
+	scenario, err := LoadScenario("lone-survivor")
+	require.NoError(t, err)
+	scenario.Cluster.Settings.MarkHolders = config.DefaultSettings().MarkHolders
+	scenario.Steps[slices.IndexFunc(scenario.Steps, func(s step) bool { return s.Corrupt != nil })].Corrupt.Sectors = 60
+	report, err := runSmallDrill(t.Context(), t, scenario, executable, t.Output())
+	require.NoError(t, err)
+	require.True(t, report.Passed, report.Failures)
 }
 
 func testInterrupt(t *testing.T, executable string) {

@@ -12,7 +12,9 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 const (
@@ -21,25 +23,41 @@ const (
 	maxParallelApprovals = 128
 )
 
-// approveLosses is approveReports, and requires a report.
-func (d *drill) approveLosses(ctx context.Context) error {
-	err := d.approveReports(ctx)
-	if err == nil && len(d.approvals) == 0 {
-		return errors.New("no partition had a loss report")
+// approveLosses is approveReports, and waits for at least one report: the leader may not have noticed the fault yet.
+func (d *drill) approveLosses(ctx context.Context, s *approveStep) error {
+	firstIndex := len(d.approvals)
+	err := d.approveReports(ctx, func(partitions []api.Partition, reportCount int) error {
+		if index := slices.IndexFunc(partitions, isUnhealthy); s.UntilHealthy && index >= 0 {
+			return fmt.Errorf("partition %d is %s", partitions[index].ID, partitions[index].State)
+		} else if firstIndex+reportCount == 0 {
+			return errors.New("no partition had a loss report")
+		}
+		return nil
+	})
+	for _, approval := range d.approvals[firstIndex:] {
+		if s.NoEmptyRestart && triage.ClassifyLoss(approval.Loss, approval.Evidence) == triage.ImpactRestartsEmpty {
+			return errors.Join(err, fmt.Errorf("the approval of partition %d has restarted it empty", approval.Partition))
+		}
 	}
 	return err
 }
 
-// approveReports approves loss reports, each with its own token, until no partition is dead or damaged.
-func (d *drill) approveReports(ctx context.Context) error {
+func isUnhealthy(partition api.Partition) bool { return partition.State != wire.StateHealthy.String() }
+
+// approveReports approves loss reports, each with its own token, until no partition is dead or damaged, and checkEnd, which may be
+// nil, returns nil. checkEnd gets the partitions as they were before the last diagnosis, and the number of reports so far.
+func (d *drill) approveReports(ctx context.Context, checkEnd func(partitions []api.Partition, reportCount int) error) error {
 	reportsByToken := map[string]*api.Loss{}
 	waitErr := d.waitUntil(ctx, approvalInterval, func(ctx context.Context) error {
-		if _, err := d.waitUntilSettled(ctx); err != nil {
+		partitions, err := d.waitUntilSettled(ctx)
+		if err != nil {
 			return err
 		}
 		diagnosis, err := d.admin.Diagnose(ctx, nil)
-		if err != nil || len(diagnosis.Partitions) == 0 {
+		if err != nil || len(diagnosis.Partitions) == 0 && checkEnd == nil {
 			return err
+		} else if len(diagnosis.Partitions) == 0 {
+			return checkEnd(partitions, len(reportsByToken))
 		}
 		// A node that registers between the diagnosis and this check changes the tokens of its partitions.
 		if err := d.checkStartedNodes(ctx); err != nil {
@@ -84,6 +102,23 @@ func (d *drill) checkStartedNodes(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// waitForApprovedDeletions waits until no copy has a lost block of d.approvals. A scrub counts such a block as unrepairable.
+func (d *drill) waitForApprovedDeletions(ctx context.Context) error {
+	return d.waitUntil(ctx, approvalInterval, func(ctx context.Context) error {
+		for _, approval := range d.approvals {
+			if len(approval.Loss.KeyRanges) == 0 {
+				continue
+			}
+			if recovery, err := d.admin.Recover(ctx, &approval.Partition); err != nil {
+				return err
+			} else if recovery.ApprovalPending {
+				return fmt.Errorf("partition %d has not deleted the keys of its approved blocks", approval.Partition)
+			}
+		}
+		return nil
+	})
 }
 
 // checkSafeKeys requires that, of the approvals of one step, none has a lost block whose keys an earlier one called safe. The

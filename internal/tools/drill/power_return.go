@@ -84,7 +84,7 @@ func (d *drill) runPowerReturn(ctx context.Context, s *powerReturnStep) error {
 	if _, err := d.runTask(ctx, d.admin.Scrub); err != nil {
 		return err
 	}
-	return d.approveReports(ctx)
+	return d.approveReports(ctx, nil)
 }
 
 // followPowerReturn starts the processes, and acts as the operator.
@@ -117,7 +117,7 @@ func (d *drill) followPowerReturn(ctx context.Context, s *powerReturnStep) error
 	}
 	// The copying of a lone survivor can reveal a lost block, which needs a further approval.
 	return d.waitUntil(ctx, approvalInterval, func(ctx context.Context) error {
-		if err := d.approveReports(ctx); err != nil {
+		if err := d.approveReports(ctx, nil); err != nil {
 			return err
 		}
 		if count := d.outage.backlog.CountRemaining(); count > 0 {

@@ -60,7 +60,7 @@ func (d *drill) runStep(ctx context.Context, s step) error {
 		_, err := d.admin.RecoverAll(ctx, d.scenario.Timeout, nil)
 		return err
 	case s.ApproveLosses != nil:
-		return d.approveLosses(ctx)
+		return d.approveLosses(ctx, s.ApproveLosses)
 	case s.Checkpoint != nil:
 		_, err := d.runTask(ctx, d.admin.Checkpoint)
 		d.checkpointSequence = d.session.GetLastSequence()
@@ -95,6 +95,9 @@ func (d *drill) runTask(
 }
 
 func (d *drill) runScrub(ctx context.Context, scrub *scrubStep) error {
+	if err := d.waitForApprovedDeletions(ctx); err != nil {
+		return err
+	}
 	state, err := d.runTask(ctx, d.admin.Scrub)
 	d.report.Scrubs = append(d.report.Scrubs, *state)
 	switch {

@@ -50,7 +50,7 @@ type step struct {
 	Rebuild      *rebuildStep `yaml:"rebuild,omitempty"`
 
 	Recover       *struct{}     `yaml:"recover,omitempty"`
-	ApproveLosses *struct{}     `yaml:"approve_losses,omitempty"`
+	ApproveLosses *approveStep  `yaml:"approve_losses,omitempty"`
 	Checkpoint    *struct{}     `yaml:"checkpoint,omitempty"`
 	Scrub         *scrubStep    `yaml:"scrub,omitempty"`
 	Probe         *struct{}     `yaml:"probe,omitempty"`
@@ -250,6 +250,13 @@ type chaosStep struct {
 }
 
 func (s *chaosStep) validate() error { return checkAtLeast("rounds", s.Rounds, 1) }
+
+// approveStep with UntilHealthy also approves the losses that the copying of survivors reveals. With NoEmptyRestart it fails
+// after the approval of a report that restarts a partition empty.
+type approveStep struct {
+	UntilHealthy   bool `yaml:"until_healthy,omitempty"`
+	NoEmptyRestart bool `yaml:"no_empty_restart,omitempty"`
+}
 
 // scrubStep fails on a block that cannot be repaired, and with Clean on any bad block.
 type scrubStep struct {

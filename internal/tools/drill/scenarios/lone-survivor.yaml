@@ -12,7 +12,7 @@ steps:
   - wipe: [r1, r2]
   - corrupt: {targets: [r0], sectors: 12, files: table}
   - start: {targets: [stopped]}
-  - approve_losses: {}
+  - approve_losses: {until_healthy: true, no_empty_restart: true}
   - wait: healthy
   - scrub: {}
   - phase: after
