@@ -143,7 +143,7 @@ func TestLargeTimedOutWritesDoNotStarveLaterOnes(t *testing.T) {
 		for range batchCount {
 			acknowledgedCount += s.runWriteBatch(batchSize, respTimeout)
 		}
-		require.Positive(s.t, acknowledgedCount, "acknowledged writes of %d batches", batchCount)
+		require.GreaterOrEqual(s.t, acknowledgedCount, batchCount*4, "acknowledged writes of %d batches", batchCount)
 	})
 }
 

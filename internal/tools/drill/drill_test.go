@@ -49,7 +49,12 @@ func runSmallDrill(ctx context.Context, t *testing.T, scenario *Scenario, execut
 }
 
 func runDrill(ctx context.Context, t *testing.T, scenario *Scenario, executable string, progress io.Writer) (*Report, error) {
-	directory, linkDirectory := filepath.Join(t.TempDir(), "cluster"), t.TempDir()
+	return runDrillIn(ctx, t, t.TempDir(), scenario, executable, progress)
+}
+
+func runDrillIn(ctx context.Context, t *testing.T, parent string, scenario *Scenario, executable string, progress io.Writer) (*Report, error) {
+	directory, linkDirectory := filepath.Join(parent, "cluster"), filepath.Join(parent, "logs")
+	require.NoError(t, os.Mkdir(linkDirectory, 0o700))
 	defer requireCleanedUp(t, directory)
 	// Run removes the processes' logs, so each line of its progress creates the missing hard links to them.
 	localtest.PrintLogsOnFailure(t, linkDirectory)
