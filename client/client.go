@@ -85,7 +85,7 @@ func Open(ctx context.Context, clusterFile string, options ...Option) (*Client, 
 }
 
 // Close ends all pending requests, and closes all connections. It waits for the writes that have been sent, as the package
-// comment describes. It always returns nil.
+// comment describes, and for the callback of every request, unless one blocks for 5 s. It always returns nil.
 func (c *Client) Close() error {
 	c.router.Close()
 	return nil

@@ -379,7 +379,7 @@ func (l *nodeLink) handleResponses(connection *connection, batch *wire.ResponseB
 	l.startFlush()
 	router.unlockAndNotify()
 	for _, success := range successes {
-		success.callback(success.response, nil)
+		router.runCallback(success.callback, success.response, nil)
 	}
 	if router.config.AfterSuccesses != nil {
 		router.config.AfterSuccesses()

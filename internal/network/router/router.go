@@ -32,6 +32,9 @@ import (
 // sending writes.
 const stallTimeout = 100 * time.Millisecond
 
+// blockedCallbackTimeout is how long Close waits for one callback, which must not block.
+const blockedCallbackTimeout = 5 * time.Second
+
 // Config holds the limits of a Router. All must be positive.
 type Config struct {
 	// Timeout is the default of Request.Timeout.
@@ -93,6 +96,8 @@ type Router struct {
 	closed         bool
 	// drained tells Close that a call has ended.
 	drained sync.Cond
+	// dueCallbackCount counts the calls that have ended, and whose callbacks have not returned.
+	dueCallbackCount atomic.Int64
 }
 
 // New returns a Router that has no routing table, goroutine or connection until its first use.
@@ -276,8 +281,9 @@ func (r *Router) Stop(call *Call, cause error) {
 	}
 }
 
-// Close refuses later requests, stops the pending ones as stopCall describes, and returns when they have ended.
+// Close refuses later requests, stops the pending ones as stopCall describes, and returns when their callbacks have returned.
 func (r *Router) Close() {
+	defer r.waitForCallbacks()
 	r.mutex.Lock()
 	defer r.unlockAndNotify()
 	r.closed = true
@@ -289,7 +295,7 @@ func (r *Router) Close() {
 		if failed := r.failed; len(failed) > 0 {
 			r.failed = nil
 			r.mutex.Unlock()
-			runFailureCallbacks(failed)
+			r.runFailureCallbacks(failed)
 			r.mutex.Lock()
 		} else {
 			r.drained.Wait()
@@ -298,6 +304,19 @@ func (r *Router) Close() {
 	r.cancel()
 	if r.timer != nil {
 		r.timer.Stop()
+	}
+}
+
+// waitForCallbacks waits for the callbacks that other goroutines run. It gives up once none has returned for blockedCallbackTimeout,
+// since a callback may be the caller of Close, or may wait for it.
+func (r *Router) waitForCallbacks() {
+	const interval = time.Millisecond
+	// Only sleeps count toward the timeout, so that a pause of the process does not shorten it.
+	for count, remaining := r.dueCallbackCount.Load(), blockedCallbackTimeout; count > 0 && remaining > 0; remaining -= interval {
+		time.Sleep(interval)
+		if current := r.dueCallbackCount.Load(); current != count {
+			count, remaining = current, blockedCallbackTimeout
+		}
 	}
 }
 
@@ -319,6 +338,7 @@ func (r *Router) removeCall(call *Call) {
 	r.routes[call.request.Partition].calls.remove(&call.routeElement)
 	heap.Remove(&r.timers, call.heapIndex)
 	r.pendingBytes -= call.getSize()
+	r.dueCallbackCount.Add(1)
 	if r.closed {
 		r.drained.Broadcast()
 	}
@@ -352,11 +372,17 @@ func (r *Router) unlockAndNotify() {
 	for _, observer := range observers {
 		observer.HandleUnavailable()
 	}
-	runFailureCallbacks(failed)
+	r.runFailureCallbacks(failed)
 }
 
-func runFailureCallbacks(failed []*Call) {
+func (r *Router) runFailureCallbacks(failed []*Call) {
 	for _, call := range failed {
-		call.callback(nil, call.err)
+		r.runCallback(call.callback, nil, call.err)
 	}
+}
+
+// runCallback runs the callback of a call that removeCall has ended.
+func (r *Router) runCallback(callback Callback, response *wire.Response, err error) {
+	callback(response, err)
+	r.dueCallbackCount.Add(-1)
 }
