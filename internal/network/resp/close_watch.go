@@ -12,7 +12,7 @@ import (
 //
 // Invariant: a write's wait counts from its client's close at the latest. A connection that does not wait for input therefore
 // checks its TCP state in each closeCheckInterval. Before input has waited in the receive buffer for limits.getLateAge, it also
-// reads ahead to a FIN that this input may hide, which delays no write.
+// reads ahead to a FIN that this input may hide, which delays no write. If it lacks the memory, each write needs a confirmation.
 //
 // A faster pipeline is not read ahead. Its client would finish sending and half-close earlier, and so lose writes that were not late.
 
@@ -66,7 +66,9 @@ func (s *clientSocket) checkClose(scheduledAt time.Duration) {
 		since := watch.sampleBacklog(unreadBytes, scheduledAt)
 		if unreadBytes >= openWindowBytes && clock.Now()-since >= s.server.limits.getLateAge()-drainTime {
 			closeTime = since // A FIN that arrives now may have waited at the client for as long.
-			s.readAhead(reservedBytes)
+			if _, isComplete := s.readAhead(reservedBytes); !isComplete && !s.isAbandoned(0) {
+				s.presence.mayHideClose.Store(true)
+			}
 		} else if unreadBytes < openWindowBytes && s.tls != nil {
 			s.decryptTail(reservedBytes)
 		}

@@ -66,7 +66,12 @@ func TestAcknowledgedRepliesHideNoHalfClose(t *testing.T) {
 	}
 }
 
-// Only a full close is promised to abandon writes: a node cannot see a FIN that the client has yet to send.
+func TestHalfCloseWithoutMemoryToReadAhead(t *testing.T) {
+	limits := defaultLimits
+	limits.readAheadBytes = 0
+	require.False(t, runHiddenClose(t, limits, maxPipelineLength, false), "a write starts over 0.5 s after its client's half-close")
+}
+
 func TestFullCloseAbandonsWritesWithoutMemoryToReadAhead(t *testing.T) {
 	limits := defaultLimits
 	limits.readAheadBytes = 0
@@ -144,12 +149,36 @@ func (f *fixture) connectSocket() (*rawClient, *clientSocket) {
 	return client, newClientSocket(f.server, accepted.(*transport.QuotaConn), f.server.pauses.getPeriod())
 }
 
-func TestAcknowledgementIsNoEvidenceBesideUnreadInput(t *testing.T) {
-	client, socket := startFixture(t).connectSocket()
+// connectBackloggedSocket returns a socket with openWindowBytes of unread input, whose client has acknowledged a reply.
+func (f *fixture) connectBackloggedSocket() *clientSocket {
+	client, socket := f.connectSocket()
+	_, err := socket.QuotaConn.Write([]byte("+OK\r\n"))
+	require.NoError(f.t, err)
 	client.sendInput("%s", strings.Repeat("v", openWindowBytes))
-	routertest.WaitUntil(t, func() bool { return socket.countUnreadBytes() == openWindowBytes })
+	routertest.WaitUntil(f.t, func() bool {
+		info, err := readTCPInfo(socket)
+		return err == nil && info.Bytes_acked > 0 && socket.countUnreadBytes() == openWindowBytes
+	})
+	return socket
+}
+
+func TestLateWriteIsRefusedWithoutMemoryToReadAhead(t *testing.T) {
+	limits := defaultLimits
+	limits.readAheadBytes = 0
+	t.Run("write waits after it was parsed", func(t *testing.T) {
+		gate := writeGate{pipeline: &pipeline{client: startServer(t, routertest.Start(t, 6), limits).connectBackloggedSocket()}}
+		require.ErrorIs(t, gate.CheckAttempt(clock.Now()), errUnobservable)
+	})
+	t.Run("write waits in the receive buffer", func(t *testing.T) {
+		socket := startServer(t, routertest.Start(t, 6), limits).connectBackloggedSocket()
+		socket.checkClose(clock.Now() - limits.getLateAge())
+		gate := writeGate{pipeline: &pipeline{client: socket}, lateTime: math.MaxInt64}
+		require.ErrorIs(t, gate.CheckAttempt(clock.Now()), errUnobservable)
+	})
+}
+
+func TestAcknowledgementIsNoEvidenceBesideUnreadInput(t *testing.T) {
+	socket := startFixture(t).connectBackloggedSocket()
 	socket.input.mutex.Lock() // readAhead then takes no memory, which only a served connection would release.
-	now := clock.Now()
-	socket.presence.acknowledgedUntil = now + confirmationLifetime
-	require.Equal(t, presencePending, socket.getPresence(now))
+	require.Equal(t, presencePending, socket.getPresence(clock.Now()))
 }

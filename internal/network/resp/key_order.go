@@ -224,7 +224,7 @@ func (q *keyQueue) submitRequest(followsFailure bool) (err error) {
 	if request.Deadline, err = p.computeDeadline(command, q.submitTime, followsFailure); err != nil {
 		return err
 	}
-	q.gate = writeGate{pipeline: p, lateTime: command.arrivalTime + p.server.limits.getLateAge(), sequence: q.first.command.sequence}
+	q.gate = writeGate{pipeline: p, lateTime: command.arrivalTime + p.server.limits.getLateAge()}
 	request.Gate = &q.gate
 	request.IsCorked = p.caller == callerConnection
 	call, err := p.server.router.Submit(request, q.handleOutcome)

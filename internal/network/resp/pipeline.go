@@ -57,9 +57,6 @@ type pipeline struct {
 	commandCount int
 	// answeredCount is the sequence of the last command whose reply has been emitted.
 	answeredCount atomic.Uint64
-	// probeSequence and nextProbeTime belong to selectProbe. The router's mutex guards them.
-	probeSequence uint64
-	nextProbeTime time.Duration
 
 	// queues holds each key with pending operations.
 	queues         map[string]*keyQueue

@@ -16,7 +16,7 @@ import (
 //
 // The TCP state alone is no evidence, because a FIN waits behind the input for which the receive buffer has no space. It
 // counts while little input is unread, or for confirmationLifetime after readAhead has reached the end of the input.
-// An acknowledged reply excludes a close but not a half-close, so it counts only if readAhead lacks memory.
+// An acknowledged reply excludes a close but not a half-close, so it is no evidence. If readAhead lacks memory, the write is refused.
 
 const (
 	// openWindowBytes is the unread input below which the receive window is open. Linux starts with 64 KiB.
@@ -37,7 +37,7 @@ const (
 	presenceClosed
 	// presencePending: readAhead is looking for the end of the input.
 	presencePending
-	// presenceUnobservable: readAhead has no memory, so only a reply can tell.
+	// presenceUnobservable: readAhead has no memory to reach the end of the input.
 	presenceUnobservable
 )
 
@@ -49,13 +49,12 @@ type presenceState struct {
 	hasInputEnded atomic.Bool
 
 	mutex sync.Mutex
-	// latest and acknowledgedBytes are those of sampledAt.
-	latest            presence
-	acknowledgedBytes uint64
-	sampledAt         time.Duration
-	// confirmedUntil ends the evidence from readAhead, and acknowledgedUntil that from a reply.
-	confirmedUntil, acknowledgedUntil time.Duration
-	isReadingAhead                    bool
+	// latest is the presence as of sampledAt.
+	latest    presence
+	sampledAt time.Duration
+	// confirmedUntil ends the evidence from readAhead.
+	confirmedUntil time.Duration
+	isReadingAhead bool
 }
 
 // checkInputAge notices input that has waited in a receive buffer that may be full: in the listen backlog, behind a full
@@ -94,16 +93,7 @@ func (s *clientSocket) samplePresence(now time.Duration) presence {
 	if err != nil || s.hasClientClosed(info) {
 		return presenceClosed
 	}
-	if info.Bytes_acked > state.acknowledgedBytes {
-		acknowledgedAfter := state.sampledAt
-		if info.Unacked == 0 {
-			acknowledgedAfter = max(acknowledgedAfter, now-time.Duration(info.Last_data_sent)*time.Millisecond)
-		}
-		state.acknowledgedBytes = info.Bytes_acked
-		state.acknowledgedUntil = max(state.acknowledgedUntil, acknowledgedAfter+confirmationLifetime)
-	}
-	isAcknowledged := now < state.acknowledgedUntil
-	if now < state.confirmedUntil || isAcknowledged && !s.canReadAhead(minReadAheadBytes) {
+	if now < state.confirmedUntil {
 		state.mayHideClose.Store(false)
 	} else if unreadBytes >= openWindowBytes || s.mayHideAlert(now) {
 		state.mayHideClose.Store(true)
@@ -112,23 +102,22 @@ func (s *clientSocket) samplePresence(now time.Duration) presence {
 	case !state.mayHideClose.Load():
 		return presenceConnected
 	case state.isReadingAhead:
-	case !s.canReadAhead(0):
+	case !s.canReadAhead(minReadAheadBytes):
 		return presenceUnobservable
 	default:
 		state.isReadingAhead = true
-		go s.confirmByReadingAhead(isAcknowledged)
+		go s.confirmByReadingAhead()
 	}
 	return presencePending
 }
 
-// confirmByReadingAhead falls back on isAcknowledged if the memory runs out, because deferred writes cause no newer reply.
-func (s *clientSocket) confirmByReadingAhead(isAcknowledged bool) {
+func (s *clientSocket) confirmByReadingAhead() {
 	endTime, isComplete := s.readAhead(0)
 	state := &s.presence
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	state.isReadingAhead = false
-	if (isComplete || isAcknowledged) && !s.isAbandoned(0) {
+	if isComplete && !s.isAbandoned(0) {
 		state.confirmedUntil = endTime + confirmationLifetime
 		state.mayHideClose.Store(false)
 	}
@@ -139,8 +128,6 @@ type writeGate struct {
 	pipeline *pipeline
 	// lateTime is when the write has waited for limits.getLateAge.
 	lateTime time.Duration
-	// sequence is that of the first command that the request answers.
-	sequence uint64
 }
 
 func (g *writeGate) CheckAttempt(now time.Duration) error {
@@ -148,22 +135,13 @@ func (g *writeGate) CheckAttempt(now time.Duration) error {
 	if now < g.lateTime && !client.presence.mayHideClose.Load() && !client.wasClosedBy(now-client.server.limits.getLateAge()) {
 		return nil
 	}
-	switch presence := client.getPresence(now); {
-	case presence == presenceConnected:
+	switch client.getPresence(now) {
+	case presenceConnected:
 		return nil
-	case presence == presenceClosed:
+	case presenceClosed:
 		return errAbandoned
-	case presence == presenceUnobservable && g.pipeline.selectProbe(g.sequence, now):
+	case presenceUnobservable:
 		return errUnobservable
 	}
 	return router.ErrDeferred
-}
-
-// selectProbe reports whether to refuse the command with sequence, so that its reply tests the client for the other
-// commands. Only the oldest command's reply can be sent.
-func (p *pipeline) selectProbe(sequence uint64, now time.Duration) bool {
-	if sequence == p.answeredCount.Load()+1 && now >= p.nextProbeTime {
-		p.probeSequence, p.nextProbeTime = sequence, now+confirmationLifetime
-	}
-	return sequence == p.probeSequence
 }

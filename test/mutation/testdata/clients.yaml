@@ -52,12 +52,18 @@
   replacement: '_ = '
   package: testing/incident
   test: TestFirstEntriesAfterARestartIgnoreAWrongWallClock
-- name: acknowledgement_excludes_no_half_close
+- name: write_without_read_ahead_is_refused
   file: network/resp/presence.go
-  text: 'isAcknowledged && !s.canReadAhead(minReadAheadBytes)'
-  replacement: 'isAcknowledged'
+  text: 'return errUnobservable'
+  replacement: 'return nil'
   package: network/resp
-  test: TestAcknowledgementIsNoEvidenceBesideUnreadInput
+  test: TestLateWriteIsRefusedWithoutMemoryToReadAhead
+- name: incomplete_read_ahead_may_hide_a_close
+  file: network/resp/close_watch.go
+  text: 's.presence.mayHideClose.Store(true)'
+  replacement: ''
+  package: network/resp
+  test: TestLateWriteIsRefusedWithoutMemoryToReadAhead
 - name: advancing_pipeline_sees_a_half_close
   file: network/resp/read_ahead.go
   text: 's.scheduleCloseCheck()'
