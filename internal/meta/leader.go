@@ -94,7 +94,7 @@ func newLeader(service *Service, term, stamp uint64) *Leader {
 	)
 	l.Collector = status.NewCollector(
 		view, l.Registry, l.Publisher, l.nodes, l.partitions, l.clock, l.members, l.commits, l.marks, l.scheduler, l.executor,
-		l.Bootstrapper, l.registrar,
+		l.Bootstrapper, l.registrar, l.archiveReader,
 	)
 	l.Surveyor = diagnosis.NewSurveyor(
 		view, l.samples, l.nodes, l.partitions, l.operations, l.clock, l.members, l.commits, l.marks, l.archiveReader, l.Collector,
@@ -104,7 +104,7 @@ func newLeader(service *Service, term, stamp uint64) *Leader {
 	)
 	l.prover = markproof.NewProver(view, l.nodes, l.partitions, l.commits, l.planner, l.executor, l.Surveyor)
 	l.planning = planning.NewLoop(view, l.Publisher, l.partitions, l.scheduler, l.planner, l.executor, l.Approver, l.prover)
-	l.Poller = tasks.NewPoller(view, l.nodes, l.partitions, l.operations, l.Surveyor)
+	l.Poller = tasks.NewPoller(view, l.nodes, l.partitions, l.operations, l.Surveyor, l.archiveReader)
 	l.Handler = maintenance.NewHandler(
 		view, l.Registry, l.proposals, l.nodes, l.partitions, l.operations, l.members, l.definitions, l.commits, l.scheduler, l.planner,
 		l.Collector, l.marks,
@@ -184,6 +184,7 @@ func (l *Leader) tick() {
 	l.TickTableVerification()
 	l.prover.TickSurveys()
 	l.archiveReader.TickSealedEnds()
+	l.archiveReader.TickMountCheck()
 	l.marks.StopRefutedPartitions(l.executor.StopRefutedPartitions)
 	l.executor.ResumeProvenPartitions()
 	if l.partitions.MaybeSaveProgress() {

@@ -25,6 +25,7 @@ type archiveState struct {
 	// archiver is nil if url is empty.
 	archiver *archiver.Archiver
 	backlog  backlog.Backlog
+	racks    rackSurvey
 	// isBacklogLogged is logsBacklog for the definition of the last tick, or for the stored one.
 	isBacklogLogged bool
 	// source is the archive of restoreSource, or nil.
@@ -69,7 +70,7 @@ func (n *Node) updateArchiver() {
 	if state.url, state.archiver = definition.Settings.Archive, nil; state.url != "" {
 		cluster := archive.FormatClusterName(n.options.ClusterID, definition.Origin)
 		host := archiver.Host{Environment: &n.env, Lineage: n.lineage.Get(), Backlog: &state.backlog, Reads: &state.reads, SendMessage: n.driver.SendLive}
-		state.archiver = archiver.New(host, access.OpenStore(state.url), cluster, access.Options)
+		state.archiver = archiver.New(host, n.openOwnStore(state.url, cluster), cluster, access.Options)
 	}
 }
 

@@ -137,6 +137,7 @@ func (n *Node) handleAssignment(assignment *wire.Assignment) {
 		for _, address := range assignment.Nodes {
 			n.driver.SetPeer(address)
 		}
+		n.archive.racks.noteAddresses(assignment.Nodes, n.options.Address.Rack)
 		n.applyConfirmation(assignment)
 		for _, record := range assignment.Records {
 			n.applyRecordLazily(record)

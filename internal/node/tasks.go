@@ -74,6 +74,8 @@ func (n *Node) startTask(request *wire.Task) *task {
 		n.startWithUsableFiles(started, n.startScrub)
 	case wire.TaskSyncArchive:
 		n.startArchiveSync(started)
+	case wire.TaskPutNonce, wire.TaskFindNonce:
+		n.runNonceTask(request, sendResult)
 	case wire.TaskReadArchive:
 		n.readArchiveEvidence(request.Record, sendResult)
 	case wire.TaskListQuarantine:

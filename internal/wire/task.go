@@ -35,6 +35,10 @@ const (
 	// TaskFindArchive returns, as Contents, an archive of the node's cluster ID in the store whose URL is Name. A node answers it
 	// before it is registered. It needs model.PendingRestoreVersion.
 	TaskFindArchive
+	// TaskPutNonce stores a new object in the node's archive, and returns its name as Contents. It needs model.MountCheckVersion.
+	TaskPutNonce
+	// TaskFindNonce returns Name as Contents if the node's archive has that object. It needs model.MountCheckVersion.
+	TaskFindNonce
 )
 
 // The first byte of an export's cursor tells whether a key of the item's tables or an index of its entries follows.

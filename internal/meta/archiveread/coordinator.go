@@ -52,6 +52,7 @@ type Coordinator struct {
 	lastSuccessfulReader *model.NodeID
 	// nextSealedEndsAt is when the leader repeats its wire.SealedEnds.
 	nextSealedEndsAt time.Duration
+	mounts           mountMonitor
 }
 
 func NewCoordinator(

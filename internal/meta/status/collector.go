@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/meta/archiveread"
 	"github.com/pinecrest-freight/salvor/internal/meta/bootstrap"
 	"github.com/pinecrest-freight/salvor/internal/meta/clustertime"
 	"github.com/pinecrest-freight/salvor/internal/meta/commit"
@@ -25,29 +26,31 @@ import (
 // Collector reads the other components. It has no state.
 type Collector struct {
 	*leadership.View
-	registry     *members.Registry
-	routes       *routing.Publisher
-	nodes        *liveness.Tracker
-	partitions   *partitions.Table
-	clock        *clustertime.Keeper
-	members      *members.Monitor
-	commits      *commit.Pipeline
-	marks        *markholders.Tracker
-	scheduler    *rereplication.Scheduler
-	executor     *reconfiguration.Executor
-	bootstrapper *bootstrap.Bootstrapper
-	registrar    *registration.Registrar
+	registry      *members.Registry
+	routes        *routing.Publisher
+	nodes         *liveness.Tracker
+	partitions    *partitions.Table
+	clock         *clustertime.Keeper
+	members       *members.Monitor
+	commits       *commit.Pipeline
+	marks         *markholders.Tracker
+	scheduler     *rereplication.Scheduler
+	executor      *reconfiguration.Executor
+	bootstrapper  *bootstrap.Bootstrapper
+	registrar     *registration.Registrar
+	archiveReader *archiveread.Coordinator
 }
 
 func NewCollector(
 	view *leadership.View, registry *members.Registry, routes *routing.Publisher, nodes *liveness.Tracker,
 	partitions *partitions.Table, clock *clustertime.Keeper, members *members.Monitor, commits *commit.Pipeline,
 	marks *markholders.Tracker, scheduler *rereplication.Scheduler, executor *reconfiguration.Executor,
-	bootstrapper *bootstrap.Bootstrapper, registrar *registration.Registrar,
+	bootstrapper *bootstrap.Bootstrapper, registrar *registration.Registrar, archiveReader *archiveread.Coordinator,
 ) *Collector {
 	return &Collector{
 		View: view, registry: registry, routes: routes, nodes: nodes, partitions: partitions, clock: clock, members: members,
 		commits: commits, marks: marks, scheduler: scheduler, executor: executor, bootstrapper: bootstrapper, registrar: registrar,
+		archiveReader: archiveReader,
 	}
 }
 

@@ -49,6 +49,7 @@ func (c *Collector) listConditions(status *api.Status) (conditions []api.Conditi
 		addConditions(api.ConditionMarksOff, "remote marks are off, so a partition with one surviving copy needs an approval after a power cut")
 	}
 	conditions = append(conditions, c.clock.ListClockConditions()...)
+	conditions = append(conditions, c.archiveReader.ListMountConditions()...)
 	addConditions(api.ConditionRebuildHindered, c.scheduler.ListAlarms()...)
 	rebuildStatus := &status.Rebuild
 	if nodes := rebuildStatus.ConflictNodes; len(nodes) > 0 {

@@ -2,8 +2,11 @@ package tasks
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/meta/archiveread"
 	"github.com/pinecrest-freight/salvor/internal/meta/status"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
@@ -53,6 +56,31 @@ func (p *Poller) PollArchiveSync(id uint64, done func(api.TaskState, error)) {
 		for _, session := range p.nodes.ListSessions() {
 			if stats := session.GetStats().Archive; !state.Done && session.IsLive() && stats != nil && stats.Error != "" {
 				state.Errors = append(state.Errors, p.GetNodeName(session.GetNode())+": "+stats.Error)
+			}
+		}
+		if err == nil && state.Done && len(state.Errors) == 0 && p.archiveReader.NeedsMountCheck() {
+			p.confirmSharedDirectory(state, done)
+		} else {
+			done(state, err)
+		}
+	})
+}
+
+// confirmSharedDirectory completes the state of a sync in which every partition has a server, whose own directory has its writes.
+func (p *Poller) confirmSharedDirectory(state api.TaskState, done func(api.TaskState, error)) {
+	servers := map[string]bool{}
+	for partition := range model.PartitionID(p.partitions.GetCount()) {
+		servers[p.GetNodeName(p.partitions.GetActiveServer(partition).Node)] = true
+	}
+	p.archiveReader.CheckMounts(p.partitions.GetActiveServer(0).Node, func(check archiveread.MountCheck, err error) {
+		for _, name := range check.SharingNodes {
+			delete(servers, name)
+		}
+		if check.Mismatch != "" {
+			state.Errors = append(state.Errors, check.Mismatch)
+		} else {
+			for _, name := range slices.Sorted(maps.Keys(servers)) {
+				state.Done, state.WaitingFor = false, append(state.WaitingFor, "the check of the mount of "+name)
 			}
 		}
 		done(state, err)

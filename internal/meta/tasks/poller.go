@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/meta/archiveread"
 	"github.com/pinecrest-freight/salvor/internal/meta/diagnosis"
 	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
 	"github.com/pinecrest-freight/salvor/internal/meta/liveness"
@@ -18,17 +19,18 @@ import (
 // Poller asks the nodes anew for each request. It has no state.
 type Poller struct {
 	*leadership.View
-	nodes      *liveness.Tracker
-	partitions *partitions.Table
-	operations *operation.Runner
-	surveyor   *diagnosis.Surveyor
+	nodes         *liveness.Tracker
+	partitions    *partitions.Table
+	operations    *operation.Runner
+	surveyor      *diagnosis.Surveyor
+	archiveReader *archiveread.Coordinator
 }
 
 func NewPoller(
 	view *leadership.View, nodes *liveness.Tracker, partitions *partitions.Table, operations *operation.Runner,
-	surveyor *diagnosis.Surveyor,
+	surveyor *diagnosis.Surveyor, archiveReader *archiveread.Coordinator,
 ) *Poller {
-	return &Poller{View: view, nodes: nodes, partitions: partitions, operations: operations, surveyor: surveyor}
+	return &Poller{View: view, nodes: nodes, partitions: partitions, operations: operations, surveyor: surveyor, archiveReader: archiveReader}
 }
 
 // PollTask starts the checkpoint or scrub id on every live node that does not know it, and returns its state.

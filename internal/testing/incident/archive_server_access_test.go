@@ -96,10 +96,11 @@ func TestApprovalIsRefusedWhileThePrimarysDirectoryLacksOlderHistory(t *testing.
 	runScript(t, directoryStoreOptions, func(s *scenario) {
 		s.writeArchivedHistory()
 		s.unmountStore(s.a)
+		local := s.Store.LocalStores[s.a].(*archive.MemoryStore)
+		require.NoError(s.t, archive.New(local, s.GetArchiveName(), 1).PutDescriptor(s.GetState().Definition)) // An earlier release left it.
 		s.restartWithPrimary(s.a)
 		s.writeKey()
-		require.NoError(s.t, s.SyncArchive())
-		local := s.Store.LocalStores[s.a].(*archive.MemoryStore)
+		require.ErrorContains(s.t, s.SyncArchive(), "not one shared directory")
 		for _, name := range local.ListNames() {
 			if strings.HasSuffix(name, ".table") {
 				local.GetContent(name)[0]++
