@@ -16,6 +16,11 @@ const (
 // PlanRestore selects each partition's newest position that has no entry after maxTime, which may be archive.Latest. It also returns
 // the gaps that contain that time. Their partitions get the position before the gap, or the empty history.
 func (s *Source) PlanRestore(maxTime int64) (*api.RestoreRequest, []Gap, error) {
+	return s.PlanRestoreWithClocks(maxTime, Clocks{})
+}
+
+// PlanRestoreWithClocks is PlanRestore with the operator's answers about wrong clocks. It fails with a *ClockError if it needs one.
+func (s *Source) PlanRestoreWithClocks(maxTime int64, clocks Clocks) (*api.RestoreRequest, []Gap, error) {
 	request := &api.RestoreRequest{
 		Source: model.RestoreSource{URL: s.URL, Cluster: s.Cluster, Time: maxTime}, Partitions: make([]api.RestoredPartition, s.PartitionCount),
 		KeyHash: s.KeyHash,
@@ -30,7 +35,7 @@ func (s *Source) PlanRestore(maxTime int64) (*api.RestoreRequest, []Gap, error) 
 			gaps[partition] = listGaps(partition, nil, damage, lastUploads)
 			return nil
 		}
-		plan, err := s.planPartition(partition, index, maxTime, lastUploads)
+		plan, err := s.planPartition(partition, index, maxTime, clocks.StepSide, lastUploads)
 		if request.Partitions[partition].Position = plan.point.Position; index.GetRecord() != nil {
 			request.Partitions[partition].Record = model.Append(nil, index.GetRecord())
 		}
@@ -41,7 +46,9 @@ func (s *Source) PlanRestore(maxTime int64) (*api.RestoreRequest, []Gap, error) 
 	if err == nil { // A key of a restored entry may have expired since the first reading.
 		lastUploads, err = s.archive.ReadLastUploads(s.NodeCount)
 	}
-	request.ClusterTime = lastUploads.GetClusterTime()
+	if err == nil {
+		request.ClusterTime, err = clocks.selectClusterTime(lastUploads.GetClusterTime(), maxTime)
+	}
 	return request, append([]Gap{}, slices.Concat(gaps...)...), err
 }
 
@@ -53,8 +60,10 @@ type partitionPlan struct {
 	completeAt int64
 }
 
-func (s *Source) planPartition(partition model.PartitionID, index *archive.Index, maxTime int64, lastUploads archive.LastUploads) (partitionPlan, error) {
-	plan, err := selectPoint(partition, index, maxTime, lastUploads)
+func (s *Source) planPartition(
+	partition model.PartitionID, index *archive.Index, maxTime int64, side archive.StepSide, lastUploads archive.LastUploads,
+) (partitionPlan, error) {
+	plan, err := selectPoint(partition, index, maxTime, side, lastUploads)
 	if record := index.GetRecord(); err != nil || len(plan.gaps) == 0 || record == nil || len(record.LostEntries) == 0 {
 		return plan, err
 	}
@@ -62,7 +71,7 @@ func (s *Source) planPartition(partition model.PartitionID, index *archive.Index
 	if index, err = s.fallback.ReadIndex(partition, index.GetRecord()); err != nil {
 		return plan, err
 	}
-	fallback, err := selectPoint(partition, index, maxTime, lastUploads)
+	fallback, err := selectPoint(partition, index, maxTime, side, lastUploads)
 	if fallback.point.Position.Decree <= plan.point.Position.Decree {
 		return plan, err
 	}
@@ -73,9 +82,19 @@ func (s *Source) planPartition(partition model.PartitionID, index *archive.Index
 	return fallback, err
 }
 
-func selectPoint(partition model.PartitionID, index *archive.Index, maxTime int64, lastUploads archive.LastUploads) (partitionPlan, error) {
-	point, found, err := index.FindPoint(maxTime)
-	gaps := slices.DeleteFunc(listGaps(partition, index, nil, lastUploads), func(gap Gap) bool {
+func selectPoint(partition model.PartitionID, index *archive.Index, maxTime int64, side archive.StepSide, lastUploads archive.LastUploads) (partitionPlan, error) {
+	cut, err := index.LocateTime(maxTime, side)
+	if err != nil {
+		return partitionPlan{}, err
+	} else if cut.Step != nil && side == "" {
+		return partitionPlan{}, newStepError(partition, *cut.Step)
+	}
+	point, found, err := index.FindPoint(cut.Through)
+	gaps := listGaps(partition, index, nil, lastUploads)
+	if cut.Step != nil && found {
+		return planBesideStep(index, point, gaps, maxTime), err
+	}
+	gaps = slices.DeleteFunc(gaps, func(gap Gap) bool {
 		return gap.From != nil && maxTime <= gap.From.UnixNano() || gap.To != nil && maxTime >= gap.To.UnixNano()
 	})
 	completeAt := min(maxTime, getCompleteTime(index))

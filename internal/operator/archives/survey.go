@@ -58,11 +58,10 @@ func lacksNewestWrites(index *archive.Index) bool {
 // getCompleteTime returns the time up to which the newest restorable position has every acknowledged write. The absence of
 // later objects proves nothing: a failed upload looks like an idle partition.
 func getCompleteTime(index *archive.Index) int64 {
-	head, _ := index.GetHead()
-	if lacksNewestWrites(index) {
+	if head, _ := index.GetHead(); lacksNewestWrites(index) {
 		return head.Time
 	}
-	return max(head.Time, index.GetCompleteTime())
+	return index.GetCompleteTime()
 }
 
 // listGaps omits the time before the first range, which has expired or precedes the archive. lastUploads was read before index.

@@ -46,10 +46,16 @@ archive's key hash. Its nodes read the store themselves, and go on after --wait.
 	addSourceFlags(command, "the store, as `URL`")
 	maxTime := addParsedFlag(command, "time", "omit the writes after `T`, in RFC 3339 (default: the latest point)", parseRestoreTime)
 	allowsGaps := command.Flags().Bool("allow-gaps", false, "restore a partition that has a gap at that time to its last position before the gap")
+	stepSide := addChoiceFlag(command, "clock-step", "`SIDE`: before or after, if the old cluster's clocks stepped back and --time is ambiguous",
+		string(archive.BeforeStep), string(archive.AfterStep))
+	timeOrigin := addChoiceFlag(command, "cluster-time", "`ORIGIN` of the time by which keys expire, if the archive's is in the future: archive or present",
+		string(archives.OriginArchive), string(archives.OriginPresent))
 	newWaitContext := addWaitFlag(command, defaultRestoreWait)
 	requireFlags(command, archiveFlag)
 	return newOperatorCommand(command, func(o operation) error {
-		request, gaps, err := planRestore(o, maxTime.value)
+		request, gaps, err := planRestore(o, maxTime.value, archives.Clocks{
+			StepSide: archive.StepSide(stepSide.getOrDefault("")), TimeOrigin: archives.TimeOrigin(timeOrigin.getOrDefault("")), Present: time.Now().UnixNano(),
+		})
 		if err != nil {
 			return err
 		} else if len(gaps) > 0 && !*allowsGaps {
@@ -94,7 +100,7 @@ func parseRestoreTime(text string) (time.Time, error) {
 	return instant, nil
 }
 
-func planRestore(o operation, maxTime *time.Time) (*api.RestoreRequest, []archives.Gap, error) {
+func planRestore(o operation, maxTime *time.Time, clocks archives.Clocks) (*api.RestoreRequest, []archives.Gap, error) {
 	url, err := getArchiveURL(o.Command)
 	if err != nil {
 		return nil, nil, err
@@ -113,9 +119,9 @@ func planRestore(o operation, maxTime *time.Time) (*api.RestoreRequest, []archiv
 		return nil, nil, fmt.Errorf("the archive has %d partitions, and the cluster has %d; create the cluster with --partitions %[1]d",
 			source.PartitionCount, o.cluster.Partitions)
 	case maxTime == nil:
-		return source.PlanRestore(archive.Latest)
+		return source.PlanRestoreWithClocks(archive.Latest, clocks)
 	}
-	return source.PlanRestore(maxTime.UnixNano())
+	return source.PlanRestoreWithClocks(maxTime.UnixNano(), clocks)
 }
 
 // waitForRestore returns once every partition is writable, and has no lost block.

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -78,7 +77,7 @@ func (a *Archive) AuditPartition(writer Writer, record *model.Record, through mo
 	}
 	if head, found := index.GetHead(); found {
 		audit.Head = head.Position.Decree
-		if audit.Checkpoint, err = h.readCheckpoint(audit.Head, math.MaxInt64); err != nil {
+		if audit.Checkpoint, err = h.readCheckpoint(audit.Head, maxDecree); err != nil {
 			return nil, err
 		}
 	}

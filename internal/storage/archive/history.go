@@ -29,9 +29,9 @@ type history struct {
 	hasCorruptBatchAtEnd bool
 	// lastServed is that of the newest batch that lists the partition as served, or zero.
 	lastServed batchTime
-	// cursorDecree is the highest valid decree of a Cursor, and completeAt the highest LogHeader.CompleteAt of a server.
+	// cursorDecree is the highest valid decree of a Cursor.
 	cursorDecree model.Decree
-	completeAt   int64
+	statedEnds   []statedEnd
 }
 
 // historyBuilder selects the extents of a history. It reads batches only where no segment continues.
@@ -42,7 +42,6 @@ type historyBuilder struct {
 	unusedSegments, unusedChunks []extent
 	batchListings                map[uint64][]keyedObject[batchKey]
 	isBatchRead                  map[string]bool
-	statedEnds                   []statedEnd
 	corruptBatches               []uploadOrder
 	lastServedOrder              uploadOrder
 }

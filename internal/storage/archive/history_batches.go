@@ -35,10 +35,13 @@ func (l *listing) getUploadOrder(batch batchKey, minBallot model.Ballot) uploadO
 	return order
 }
 
-// statedEnd is the statement of a batch that the partition had no committed entry after decree.
+// statedEnd is the statement of a batch that the partition had no committed entry after decree at the wall time time.
 type statedEnd struct {
 	uploadOrder
 	decree model.Decree
+	time   int64
+	// validDecree is the part of decree that no seal has made void. A later entry may have a decree above it.
+	validDecree model.Decree
 }
 
 // readFollowingBatches adds to unusedChunks the batches that may continue from the decree end to the next segment. A new
@@ -162,9 +165,9 @@ func (b *historyBuilder) applyCursor(header *LogHeader, batch batchKey) {
 	}
 	cursor := header.Cursors[index]
 	bound, _ := b.record.GetDecreeBound(cursor.Ballot)
-	b.cursorDecree, b.completeAt = max(b.cursorDecree, min(cursor.Decree, bound)), max(b.completeAt, header.CompleteAt)
+	b.cursorDecree = max(b.cursorDecree, min(cursor.Decree, bound))
 	if header.CompleteAt != 0 {
-		b.statedEnds = append(b.statedEnds, statedEnd{order, cursor.Decree})
+		b.statedEnds = append(b.statedEnds, statedEnd{order, cursor.Decree, header.CompleteAt, min(cursor.Decree, bound)})
 	}
 }
 

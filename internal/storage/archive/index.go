@@ -3,7 +3,6 @@ package archive
 import (
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -66,8 +65,26 @@ func (x *Index) HasMissingEnd() bool {
 	return x.current.Load().cursorDecree > x.GetEnd().Position.Decree
 }
 
-// GetCompleteTime returns the latest time at which a server has stated that it had uploaded every acknowledged write, or 0.
-func (x *Index) GetCompleteTime() int64 { return x.current.Load().completeAt }
+// GetCompleteTime returns the time of the last statement of a server that it had uploaded every acknowledged write, or that of the
+// head if no such statement follows it. The highest time may be that of a wrong clock.
+func (x *Index) GetCompleteTime() int64 {
+	var last statedEnd
+	for _, stated := range x.current.Load().statedEnds {
+		if stated.isAfter(last.uploadOrder) && (!last.isAfter(stated.uploadOrder) || stated.time > last.time) {
+			last = stated
+		}
+	}
+	complete := last.time
+	for _, stated := range x.current.Load().statedEnds {
+		if stated.time <= last.time+clockTolerance {
+			complete = max(complete, stated.time)
+		}
+	}
+	if head, _ := x.GetHead(); last.validDecree < head.Position.Decree || head.Time <= complete+clockTolerance {
+		return max(complete, head.Time)
+	}
+	return complete
+}
 
 // HasCorruptBatchAtEnd reports whether an unreadable batch may hold entries beyond GetEnd.
 func (x *Index) HasCorruptBatchAtEnd() bool { return x.current.Load().hasCorruptBatchAtEnd }
@@ -87,9 +104,9 @@ func (h *history) getEnd() (end Point) {
 // It returns nil if no range contains through.
 func (x *Index) ReadCheckpoint(through model.Decree) (*model.Manifest, error) {
 	h := x.current.Load()
-	newest, err := h.readCheckpoint(through, math.MaxInt64)
+	newest, err := h.readCheckpoint(through, maxDecree)
 	for older := newest; err == nil && older != nil && h.record.HasLostWrite(newest); {
-		if older, err = h.readCheckpoint(through, older.Time-1); older != nil && !h.record.HasLostWrite(older) {
+		if older, err = h.readCheckpoint(through, older.Position.Decree); older != nil && !h.record.HasLostWrite(older) {
 			newest = older
 		}
 	}
@@ -97,19 +114,20 @@ func (x *Index) ReadCheckpoint(through model.Decree) (*model.Manifest, error) {
 		if !HasLostKeys(older) && (!h.record.HasLostWrite(older) || h.record.HasLostWrite(newest)) {
 			return older, nil
 		}
-		older, err = h.readCheckpoint(through, older.Time-1)
+		older, err = h.readCheckpoint(through, older.Position.Decree)
 	}
 	return newest, err
 }
 
-func (h *history) readCheckpoint(through model.Decree, maxTime int64) (*model.Manifest, error) {
+// readCheckpoint considers only the checkpoints below the decree before. Their times need not be in order.
+func (h *history) readCheckpoint(through, before model.Decree) (*model.Manifest, error) {
 	index := slices.IndexFunc(h.ranges, func(r Range) bool { return r.First.Position.Decree <= through && through <= r.Last.Position.Decree })
 	if index < 0 {
 		return nil, nil
 	}
 	first := h.ranges[index].First.Position.Decree
 	for _, checkpoint := range slices.Backward(h.checkpoints[:h.countCheckpointsThrough(through)]) {
-		if checkpoint.key.Position.Decree >= first && checkpoint.key.Time <= maxTime {
+		if checkpoint.key.Position.Decree >= first && checkpoint.key.Position.Decree < before {
 			if manifest, err := h.readCompleteManifest(checkpoint); manifest != nil || err != nil {
 				return manifest, err
 			}

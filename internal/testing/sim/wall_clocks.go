@@ -58,3 +58,6 @@ func (c *Cluster) synchronizeWallClocks() {
 		}
 	}
 }
+
+// GetTrueWallTime returns what a correct wall clock shows, in Unix nanoseconds.
+func (c *Cluster) GetTrueWallTime() int64 { return wallClockOrigin + int64(c.now) }
