@@ -23,7 +23,7 @@ func (c *catalog) raiseConfirmed(revision model.Revision) {
 // must be stored. That one write shows the base to be confirmed, and drops the segments.
 func (c *catalog) applyBase(request *wire.HoldRequest) (hasChanged bool) {
 	if base := request.Base; base.IsAfter(c.Base) {
-		c.Base, hasChanged = base, true
+		c.Base, c.EntrySize, hasChanged = base, 0, true
 		c.raiseConfirmed(base)
 		c.Segments = slices.DeleteFunc(c.Segments, func(held segment) bool {
 			return base.IsAfter(held.Newest) && (!request.KeepsEarlierEpochs || held.FirstEpoch == base.Epoch)
@@ -43,4 +43,10 @@ func (c *catalog) applyBase(request *wire.HoldRequest) (hasChanged bool) {
 	}
 	c.Loss, c.LossEnd = "", model.Revision{}
 	return true
+}
+
+// isReplacedBy reports whether the snapshot at base is another one than any in b, and includes all of b.
+func (b *batch) isReplacedBy(base model.Revision) bool {
+	return !slices.ContainsFunc(b.Entries, func(entry model.HeldEntry) bool { return entry.Revision.IsAfter(base) }) &&
+		!slices.ContainsFunc(b.Chunks, func(chunk model.SnapshotChunk) bool { return !base.IsAfter(chunk.Snapshot.Revision) })
 }

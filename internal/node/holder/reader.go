@@ -65,11 +65,11 @@ func (s *store) scanSegment(held segment, visit func(frameLocation, *batch)) err
 		if payload == nil {
 			break
 		}
-		if isRepaired {
-			s.catalog.EntrySize = max(s.catalog.EntrySize, s.getEntryLimit()) // The next snapshot replaces the frame.
-		}
 		var content batch
 		if err = model.Decode(payload, &content); err == nil {
+			if isRepaired && !content.isReplacedBy(s.catalog.Base) {
+				s.catalog.EntrySize = max(s.catalog.EntrySize, s.getEntryLimit()) // The next snapshot replaces the frame.
+			}
 			location := frameLocation{held, end, getFrameSize(len(payload))}
 			visit(location, &content)
 			end += location.size

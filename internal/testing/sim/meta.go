@@ -130,6 +130,9 @@ func (c *Cluster) ElectLeader() {
 	}
 }
 
+// SetLeaderEventLoop makes runEvent run every later event of the present leader. runEvent must call the leader's Flush.
+func (c *Cluster) SetLeaderEventLoop(runEvent func(event func())) { c.meta.leader.runEvent = runEvent }
+
 // SkipTerms raises the term of the next leader by termCount, as failed elections do.
 func (c *Cluster) SkipTerms(termCount uint64) { c.meta.term += termCount }
 
@@ -160,6 +163,9 @@ func (c *Cluster) HoldCommits(held bool) {
 		c.commitProposals(len(c.meta.leader.proposals))
 	}
 }
+
+// CommitProposal commits the oldest proposal that HoldCommits has stopped.
+func (c *Cluster) CommitProposal() { c.commitProposals(1) }
 
 // CountProposals returns the number of the leader's proposals that have not been committed.
 func (c *Cluster) CountProposals() int { return len(c.meta.leader.proposals) }

@@ -76,6 +76,8 @@ type process struct {
 	// deferred holds the events that arrived during a pause.
 	deferred []func()
 	flush    func()
+	// runEvent, if not nil, runs each event in place of the simulated event loop, and decides when to call flush.
+	runEvent func(event func())
 	// flushScheduled is set while a batch of events awaits its flush.
 	flushScheduled bool
 	// batchStartedAt is the time, on the clock of the process, of the first event that the next flush covers.
@@ -111,6 +113,9 @@ func (p *process) handle(action func()) {
 		return
 	case p.paused:
 		p.deferred = append(p.deferred, action)
+		return
+	case p.runEvent != nil:
+		p.runEvent(action)
 		return
 	}
 	if !p.flushScheduled {
