@@ -1,7 +1,8 @@
 /*
  * The confirmed metadata log: holders, roster changes, snapshots, unconfirmed assignments and the proven rebuild.
  * A service is one Raft group. Service 0 is the original, and each other one is a rebuild whose epoch is its number. With
- * HAS_RESTORE, service 1 is instead a silently restored majority of service 0. All services may run at once.
+ * HAS_RESTORE, service 1 is instead a silently restored majority of service 0, and with HAS_FORCE a forced rebuild. All
+ * services may run at once.
  * Sets of entries and of nodes are bit masks.
  */
 #include "guard.pml"
@@ -39,10 +40,13 @@
 #ifndef HAS_RESTORE
 #define HAS_RESTORE 0
 #endif
+#ifndef HAS_FORCE
+#define HAS_FORCE 0
+#endif
 
 mtype = {
   NO_GUARD, EPOCH_PROMISE, UNHEARD_MARGIN, HEARD_GENERATION, JOINT_ROSTER, JOINT_CONFIRMED, HIGHEST_EPOCH, SNAPSHOT_QUORUM,
-  UNIQUE_LOG, CONFIRMATION_RACK_CAP, UNHEARD_RACK_CAP, CONFIRMED_OUTCOME, ENTRIES_BEFORE_ASSIGNMENT
+  UNIQUE_LOG, CONFIRMATION_RACK_CAP, UNHEARD_RACK_CAP, CONFIRMED_OUTCOME, ENTRIES_BEFORE_ASSIGNMENT, FORCED_QUORUM
 };
 
 #define FORMER 0
@@ -55,6 +59,9 @@ mtype = {
 #define is_restored(service) (HAS_RESTORE && (service) == 1)
 #define get_service_epoch(service) (is_restored(service) -> 0 : (service))
 #define get_entry_epoch(entry) ((entry) <= MAX_ENTRIES -> 0 : get_service_epoch((entry) - MAX_ENTRIES))
+#define is_forced(service) (HAS_FORCE && (service) == 1)
+/* A forced rebuild lowers the quorum to 2 without a rack cap. The replaced roster confirms its first entry too. */
+#define has_lowered_quorum(entry) (HAS_FORCE && contains(entries[entry].lineage, get_first_entry(1)))
 #define contains(set, element) ((set) >> (element) & 1)
 
 /* If ROSTER_SIZE is below NODES, service 0 replaces the roster of the first nodes with that of the last. */
@@ -111,7 +118,8 @@ inline weigh_nodes(set, has_cap) {
 
 inline check_quorum(entry, set) {
   weigh_nodes(set, has_guard(CONFIRMATION_RACK_CAP));
-  result = (!uses_former_roster(entry) || former_weight >= QUORUM) && (!uses_next_roster(entry) || next_weight >= QUORUM)
+  result = (!uses_former_roster(entry) || former_weight >= QUORUM) && (!uses_next_roster(entry) || next_weight >= QUORUM);
+  result = (has_lowered_quorum(entry) -> count_nodes(set) >= 2 && (result || !has_guard(FORCED_QUORUM)) : result)
 }
 
 inline copy_disk(target, source) {
@@ -172,7 +180,8 @@ inline select_log(rebuild) {
   weigh_nodes(other, has_guard(UNHEARD_RACK_CAP));
   counted = QUORUM - (has_guard(UNHEARD_MARGIN) -> 2 : 1);
   result = (candidate_count == 1 || candidate_count > 1 && !has_guard(UNIQUE_LOG)) &&
-    (!uses_former_roster(candidate) || former_weight <= counted) && (!uses_next_roster(candidate) || next_weight <= counted)
+    (!uses_former_roster(candidate) || former_weight <= counted) && (!uses_next_roster(candidate) || next_weight <= counted) &&
+    (!has_lowered_quorum(candidate) || other == 0)
 }
 
 #define leader services[service]
@@ -251,21 +260,32 @@ end:
   od
 }
 
+inline forget_answers() {
+  leader.heard_nodes = 0; leader.heard_replaced_nodes = 0; leader.heard_entries = 0;
+  leader.heard_snapshots = 0; leader.heard_confirmed = 0; leader.heard_applied = 0
+}
+
 /* A rebuild may try its proof after any answer. */
 proctype rebuild_metadata(byte service) {
 end:
   do
-  :: d_step { !leader.is_leading ->
+  /* A forced rebuild needs no proof. Its reports cover the writes of every entry of service 0, so it counts as their successor. */
+  :: d_step { !leader.is_leading && is_forced(service) && leader.heard_nodes != 0 ->
+      start_service(service, 0);
+      entries[leader.head].lineage = (2 << leader.head) - 1;
+      forget_answers()
+    }
+  :: d_step { !leader.is_leading && !is_forced(service) ->
       select_log(leader);
       weigh_nodes(ALL_NODES & ~leader.heard_nodes, true);
       check_property(proof_attainable,
-        result || has_lied || wiped_nodes != 0 || HAS_RESTORE || former_weight > QUORUM - 2 || next_weight > QUORUM - 2);
+        result || has_lied || wiped_nodes != 0 || HAS_RESTORE || has_lowered_quorum(candidate) ||
+        former_weight > QUORUM - 2 || next_weight > QUORUM - 2);
       if
       :: result ->
         check_property(proof_keeps_reads, top_epoch > 0 || HAS_RESTORE || (leader.heard_applied & ~entries[candidate].lineage) == 0);
         start_service(service, candidate);
-        leader.heard_nodes = 0; leader.heard_replaced_nodes = 0; leader.heard_entries = 0;
-        leader.heard_snapshots = 0; leader.heard_confirmed = 0; leader.heard_applied = 0
+        forget_answers()
       :: else
       fi
     }

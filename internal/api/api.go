@@ -62,9 +62,10 @@ type Request struct {
 	Assignments    []string        `json:"assignments,omitempty"`
 	// ListedNodes names the nodes of the caller's cluster file.
 	ListedNodes []string `json:"listed_nodes,omitempty"`
-	// WasHalted and Force are as in MetaRebuildRequest.
-	Force     bool `json:"force,omitempty"`
-	WasHalted bool `json:"was_halted,omitempty"`
+	// WasHalted, Force and IgnoresArchiveErrors are as in MetaRebuildRequest.
+	IgnoresArchiveErrors bool `json:"ignore_archive_errors,omitempty"`
+	Force                bool `json:"force,omitempty"`
+	WasHalted            bool `json:"was_halted,omitempty"`
 
 	Bootstrap BootstrapOptions `json:"bootstrap,omitzero"`
 

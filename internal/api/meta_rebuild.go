@@ -19,15 +19,20 @@ const MetaRebuildTimeout = 5 * time.Minute
 // ErrNoProof refuses a rebuild that needs MetaRebuildRequest.Force.
 var ErrNoProof = errors.New("the rebuild has no proof")
 
+// ErrArchiveUnread refuses a forced rebuild that needs MetaRebuildRequest.IgnoresArchiveErrors.
+var ErrArchiveUnread = errors.New("a forced rebuild needs the archive, and no node can read it")
+
 // MetaRebuildRequest holds the parameters of `salvor meta rebuild`.
 type MetaRebuildRequest struct {
 	// Gone names the nodes for which the rebuild does not wait, and which count as unheard. Listed names those of the caller's
 	// cluster file.
 	Gone, Listed []string
 	DryRun       bool
-	// Force permits a rebuild without a proof. Keep, unless empty, names the node whose lineage that keeps.
+	// Force permits a rebuild without a proof. Keep, unless empty, names the node whose branch the rebuild keeps.
 	Force bool
 	Keep  string
+	// IgnoresArchiveErrors permits a forced rebuild for which no node has read the archive.
+	IgnoresArchiveErrors bool
 	// WasHalted is set if the caller has seen the service halted. Only a rebuild ends that, possibly one whose answer was lost.
 	WasHalted bool
 }
@@ -41,7 +46,10 @@ const (
 	ProblemContradiction RebuildProblem = "contradiction"
 	ProblemSeveralLogs   RebuildProblem = "several_logs"
 	ProblemUnheardNodes  RebuildProblem = "unheard_nodes"
-	// ProblemUnprovableRebuild is that of a repeated rebuild.
+	// ProblemOtherBranch is that of a MetaRebuildRequest.Keep that excludes the log that has a proof.
+	ProblemOtherBranch RebuildProblem = "other_branch"
+	// ProblemUnprovableRebuild and ProblemApprovedRebuild are those of a repeated rebuild.
+	ProblemApprovedRebuild   RebuildProblem = "approved_rebuild"
 	ProblemUnprovableRebuild RebuildProblem = "unprovable_rebuild"
 )
 
@@ -106,11 +114,15 @@ func (r *MetaRebuild) ExplainProblems() (clauses []string) {
 		clauses = append(clauses, "the newest metadata log lacks an entry that is confirmed or applied on "+strings.Join(r.Contradicting, ", "))
 	case ProblemSeveralLogs:
 		clauses = append(clauses, "the nodes hold several branches of the metadata log")
+	case ProblemOtherBranch:
+		clauses = append(clauses, "--keep names a node of another branch than that of the newest metadata log")
 	case ProblemUnheardNodes:
 		clauses = append(clauses, fmt.Sprintf("the number of unheard nodes is %d, and a proof permits %d", len(r.Unheard), r.MaxUnheardCount))
 		if r.RackCap != 0 {
 			clauses[0] += fmt.Sprintf(", where a rack counts as at most %d", r.RackCap)
 		}
+	case ProblemApprovedRebuild:
+		clauses = append(clauses, "the forced rebuild has missed an election of the metadata leader, and an approval since has reported that leader's writes as lost")
 	case ProblemUnprovableRebuild:
 		clauses = append(clauses, "the forced rebuild has kept one of several branches or followed cluster version 3, or its partitions lack two witnesses")
 	}

@@ -214,6 +214,7 @@ func (l *Leader) flush() {
 		}
 	}
 	l.clock.AdvanceClusterTime()
+	l.registrar.AdvanceEpoch()
 	l.commits.MaybeProposeCommand()
 	l.operations.AdvanceOperations()
 	l.nodes.StartRenewals()

@@ -101,6 +101,9 @@ func (s *Service) ApplyCommand(revision model.Revision, command *metastate.Comma
 		s.BecomeLeader(leader.Term, leader.Stamp)
 		s.leader.proposals.InheritProposals(leader.proposals.ListInFlight())
 		leader.ResumeOn(s.leader.MetadataRestorer)
+	} else if command.Start.ChangesEpoch() && leader != nil {
+		s.BecomeFollower()
+		s.BecomeLeader(leader.Term, leader.Stamp)
 	} else if command.Rebuild != nil {
 		s.MarkAllRoutes()
 	} else if s.leader != nil {

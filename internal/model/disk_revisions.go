@@ -1,6 +1,9 @@
 package model
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 //msgp:vartuple DiskRevisions
 //msgp:ignore LogContradiction
@@ -75,4 +78,9 @@ func (d *DiskRevisions) OmitCheckedRevisions() {
 	if d.LineageEnd.Epoch.IsAfter(d.Held.Epoch) {
 		d.Held = Revision{}
 	}
+}
+
+// GetEntryEpoch returns the highest epoch of which the disk has an entry. Epoch exceeds it if the node has only been fenced.
+func (d *DiskRevisions) GetEntryEpoch() ServiceEpoch {
+	return slices.MaxFunc([]ServiceEpoch{d.Newest.Epoch, d.Confirmed.Epoch, d.LineageEnd.Epoch, d.Held.Epoch}, ServiceEpoch.Compare)
 }

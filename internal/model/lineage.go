@@ -24,6 +24,10 @@ const (
 	// LeadershipUnrecorded stands for every leadership before LineageVersion whose term is at most its Term. Only the first
 	// element of a lineage has this kind.
 	LeadershipUnrecorded
+	// LeadershipEpochReservation announces the epoch of Lineage.GetReservedEpoch, and LeadershipReservedEpoch starts that. A program
+	// that lacks these kinds applies them like any other.
+	LeadershipEpochReservation
+	LeadershipReservedEpoch
 )
 
 // Leadership is the consecutive entries that one metadata leader has committed with one epoch and one ballot base.

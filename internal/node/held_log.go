@@ -1,7 +1,9 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/holder"
@@ -31,6 +33,22 @@ type holderHost struct {
 
 func (h holderHost) ReportWriteError(err error) {
 	h.node.noteWriteError(fmt.Errorf("store the metadata log: %w", err))
+}
+
+// SendMeta makes the listing of a node that may not write its identity fail, so that the dry run of a rebuild does not count on its fence.
+func (h holderHost) SendMeta(message wire.Message) {
+	reply, isRead := message.(*wire.HeldLogReply)
+	if !isRead || reply.Listing == nil {
+		h.Driver.SendMeta(message)
+		return
+	}
+	h.Go(func() {
+		if file, err := h.node.options.FS.Open(identityFile); err == nil {
+			_ = file.Close() // Nothing was written.
+		} else if errors.Is(err, fs.ErrPermission) {
+			reply.Failure = err.Error()
+		}
+	}, func() { h.Driver.SendMeta(reply) })
 }
 
 func (n *Node) openHeldLog() (err error) {

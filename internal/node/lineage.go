@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
@@ -37,7 +38,25 @@ func (n *Node) syncServiceEpoch(epoch model.ServiceEpoch, done func()) {
 		replicaHost{n}.RunAfter(TickInterval/10, func() { n.syncServiceEpoch(epoch, done) })
 		return
 	}
+	if previous := n.identity.current.ServiceEpoch; previous != epoch {
+		n.identity.promises = append(n.identity.promises, epochPromise{epoch, previous})
+	}
 	n.identity.current.ServiceEpoch = epoch
+	n.writeIdentity(done)
+}
+
+// epochPromise is a call of syncServiceEpoch that has raised the identity's epoch from previous to epoch.
+type epochPromise struct{ epoch, previous model.ServiceEpoch }
+
+// withdrawServiceEpoch accepts the epoch again that this run had before it synced epoch, unless it has since accepted another one.
+// It calls done once that is durable.
+func (n *Node) withdrawServiceEpoch(epoch model.ServiceEpoch, done func()) {
+	index := slices.IndexFunc(n.identity.promises, func(promise epochPromise) bool { return promise.epoch == epoch })
+	if index < 0 || n.identity.current.ServiceEpoch != epoch {
+		done()
+		return
+	}
+	n.identity.current.ServiceEpoch = n.identity.promises[index].previous
 	n.writeIdentity(done)
 }
 
@@ -73,12 +92,15 @@ func (n *Node) getHighestBallot() model.Ballot {
 	return highest
 }
 
-// answerLineageTask reports whether task asks for a lineage.
+// answerLineageTask reports whether task asks for a lineage, or withdraws an epoch.
 func (n *Node) answerLineageTask(task *wire.Task) bool {
 	reply := &wire.TaskReply{ID: task.ID, Done: true}
 	switch {
 	case task.Kind == wire.TaskReadLineage:
 		reply.Lineage = n.lineage.Get()
+	case task.Kind == wire.TaskWithdrawEpoch:
+		n.withdrawServiceEpoch(task.Epoch, func() { n.driver.SendMeta(reply) })
+		return true
 	case task.Kind != wire.TaskReadArchivedLineages:
 		return false
 	case n.getOwnArchive() != nil:

@@ -38,6 +38,8 @@ type identityState struct {
 	isStored bool
 	// isUnconfirmed is set from the start of an unstored run until the metadata service has stored isStored.
 	isUnconfirmed bool
+	// promises lists the epochs that this run has synced for rebuilds.
+	promises []epochPromise
 }
 
 func (s *identityState) noteRevision(revision model.Revision) {

@@ -127,6 +127,7 @@ func (s *metaServer) newAdminHandler() http.Handler {
 		handleAdmin(mux, s, path, func(leader *meta.Leader, request *api.Request, done func(api.MetaRebuild, error)) {
 			leader.RestoreMetadata(api.MetaRebuildRequest{
 				Gone: request.Nodes, Listed: request.ListedNodes, DryRun: isDryRun, WasHalted: request.WasHalted, Force: request.Force, Keep: request.Node,
+				IgnoresArchiveErrors: request.IgnoresArchiveErrors,
 			}, done)
 		})
 	}

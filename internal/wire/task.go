@@ -39,6 +39,9 @@ const (
 	TaskPutNonce
 	// TaskFindNonce returns Name as Contents if the node's archive has that object. It needs model.MountCheckVersion.
 	TaskFindNonce
+	// TaskWithdrawEpoch undoes the TaskDumpRecords with the same Epoch, whose rebuild is refused. A node answers it before it is
+	// registered. An earlier program ignores it, or answers with an error.
+	TaskWithdrawEpoch
 )
 
 // The first byte of an export's cursor tells whether a key of the item's tables or an index of its entries follows.

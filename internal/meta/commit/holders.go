@@ -75,6 +75,9 @@ func (p *Pipeline) HandleHolderReport(name string, heartbeat *wire.Heartbeat) {
 // MayAssign reports whether session's node may learn of the applied state. A new leader first gives the nodes time to
 // connect, because an unconfirmed assignment stops their writes.
 func (p *Pipeline) MayAssign(session *liveness.Session) bool {
+	if p.IsDisputed() {
+		return false
+	}
 	return p.IsConfirmed(p.State.Applied) ||
 		p.Now()-p.StartedAt >= leadership.SettleTimeout && p.tracker.MayAssign(p.GetNodeName(session.GetNode()), p.State.Applied)
 }

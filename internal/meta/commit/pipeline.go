@@ -53,6 +53,8 @@ type Pipeline struct {
 	keepsEarlierEpochs bool
 	checkedBase        model.Revision
 	nextRosterCheckAt  time.Duration
+	// hasLastEntry is set by ProposeLastEntry.
+	hasLastEntry bool
 }
 
 func NewPipeline(
@@ -91,7 +93,7 @@ func (p *Pipeline) IsPending(revision model.Revision) bool {
 func (p *Pipeline) HandleCommitted(position model.Revision, data []byte) error {
 	command, previous := p.proposals.ListInFlight()[len(p.pending)], p.tail.GetCommitted()
 	revision := p.State.GetNextRevision(previous, position, command)
-	if revision.Epoch.IsZero() || command.Rebuild != nil {
+	if revision.Epoch.IsZero() || command.Rebuild != nil || command.Start.ChangesEpoch() {
 		p.ApplyAllPendingEntries()
 		return p.machine.ApplyAtCommit(position, p.proposals.TakeOldest(), data)
 	}
@@ -190,11 +192,20 @@ func (p *Pipeline) HandleHoldReply(name string, reply *wire.HoldReply) {
 }
 
 func (p *Pipeline) ProposeCommand() {
-	if p.proposals.Next.IsEmpty() {
+	if p.proposals.Next.IsEmpty() || p.hasLastEntry {
 		return
 	}
 	p.addConfirmationFields()
 	p.proposals.SubmitNext()
+}
+
+// ProposeLastEntry proposes start, for which model.LeadershipStart.ChangesEpoch holds, and nothing after it. Its commit starts a
+// new Leader, so that no later entry has a ballot of the former base.
+func (p *Pipeline) ProposeLastEntry(start *model.LeadershipStart) {
+	p.ProposeCommand()
+	p.proposals.Next.Start = start
+	p.ProposeCommand()
+	p.hasLastEntry = true
 }
 
 // MaybeProposeCommand proposes the next entry unless too many are in flight.

@@ -71,7 +71,7 @@ func (p *Pipeline) isLeaving(node model.NodeID) bool {
 func (p *Pipeline) addConfirmationFields() {
 	command := &p.proposals.Next
 	command.Confirmed = p.tail.GetConfirmed()
-	if command.StartsEpoch() && command.Rebuild == nil {
+	if command.StartsEpoch() && command.Rebuild == nil && !command.Start.ChangesEpoch() {
 		command.Roster = &model.Roster{Current: p.newQuorumSet(p.definitions.GetNewest())}
 	}
 }

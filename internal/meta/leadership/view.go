@@ -23,6 +23,8 @@ type View struct {
 	StartedAt time.Duration
 	// settled is set once the leader may decide. halted is set when it has evidence of a rollback.
 	settled, halted bool
+	// disputed is set while a node has accepted the epoch of a rebuild that may have replaced the service.
+	disputed bool
 }
 
 // NewView begins the leadership of term. stamp is random.
@@ -44,8 +46,11 @@ func (v *View) ReadClock() { v.now = v.Driver.Now() }
 func (v *View) MarkSettled() { v.settled = true }
 func (v *View) MarkHalted()  { v.halted = true }
 
-// MayBeRolledBack reports whether the service may be a restored one.
-func (v *View) MayBeRolledBack() bool { return v.halted || v.AwaitsContradiction() }
+func (v *View) IsDisputed() bool          { return v.disputed }
+func (v *View) SetDisputed(disputed bool) { v.disputed = disputed }
+
+// MayBeRolledBack reports whether the service may be a restored or a replaced one.
+func (v *View) MayBeRolledBack() bool { return v.halted || v.disputed || v.AwaitsContradiction() }
 
 // CheckPartitionCount refuses the count of a cluster file with which keys would map to the wrong partitions.
 func (v *View) CheckPartitionCount(count int) error {

@@ -1,58 +1,102 @@
 package reconstruction
 
 import (
+	"cmp"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 const (
-	// archiveReaderCount nodes read the archive, because one may lack its mount or its credentials.
+	// archiveReaderCount nodes read the archive at once, because one may lack its mount or its credentials.
 	archiveReaderCount = 3
-	// A rebuild does without the archive after archiveReadTimeout.
+	// After archiveReadTimeout, a rebuild that has a lineage of the archive awaits no further reader, and any other one asks more nodes.
 	archiveReadTimeout = 3 * time.Second
+	// archiveRefusalTimeout ends the wait for a node that can read the archive.
+	archiveRefusalTimeout = time.Minute
 )
 
-// archiveSurvey reads the archive's lineages. A forced rebuild can use an archived record only if its lineage contains that.
+// archiveSurvey reads the archive's lineages. A forced rebuild can use an archived record only if its lineage contains that, and no
+// later step can add it. An error or a timeout therefore refuses the rebuild, unless isOptional is set.
 type archiveSurvey struct {
-	id           uint64
-	deadline     time.Duration
-	pendingCount int
-	lineages     []model.Lineage
+	network    Network
+	id         uint64
+	isOptional bool
+	startedAt  time.Duration
+	// unasked names the readers that have no request yet. The next ones get theirs at askAt, or once pending is empty.
+	unasked []string
+	askAt   time.Duration
+	// pending has the connection of each unanswered request, by name.
+	pending map[string]uint64
+	// isRead is set once a node has answered without an error. failure is the first error.
+	isRead   bool
+	failure  string
+	lineages []model.Lineage
 }
 
-// startArchiveSurvey asks no node unless the rebuild may be a forced one.
-func (e *evidence) startArchiveSurvey(network Network, now time.Duration) *archiveSurvey {
-	s := &archiveSurvey{deadline: now + archiveReadTimeout}
-	if !e.Request.Force || e.isRepetition() {
-		return s
+// newArchiveSurvey returns the survey of the archive in the newest definition, or in that of the node in Request.Keep.
+func (e *evidence) newArchiveSurvey(network Network, now time.Duration) *archiveSurvey {
+	s := &archiveSurvey{network: network, id: network.NewReplyID(), isOptional: e.Request.IgnoresArchiveErrors, startedAt: now, pending: map[string]uint64{}}
+	definition := e.mergeDefinitions(&model.Lineage{}, nil)
+	if kept := e.findDisk(e.Request.Keep); kept != nil {
+		definition = cmp.Or(kept.Definition, definition)
 	}
-	s.id = network.NewReplyID()
 	for _, held := range e.disks {
-		isReader := held.Definition != nil && held.Definition.Settings.Archive != "" && held.Software.Max >= model.LineageVersion
-		if isReader && s.pendingCount < archiveReaderCount {
-			s.pendingCount++
-			network.SendNode(network.GetConnections()[held.name], &wire.Task{ID: s.id, Kind: wire.TaskReadArchivedLineages})
+		if url := definition.Settings.Archive; url != "" && held.Definition != nil && held.Definition.Settings.Archive == url {
+			s.unasked = append(s.unasked, held.name)
 		}
 	}
+	s.isRead = len(s.unasked) == 0
 	return s
 }
 
-// handleReply reports whether message answers the survey, which may be nil.
-func (s *archiveSurvey) handleReply(message wire.Message) bool {
+// handleReply reports whether message, from the named node, answers the survey, which may be nil.
+func (s *archiveSurvey) handleReply(name string, message wire.Message) bool {
 	reply, isReply := message.(*wire.TaskReply)
-	if s == nil || s.pendingCount == 0 || !isReply || reply.ID != s.id {
+	if s == nil || !isReply || reply.ID != s.id {
 		return false
 	}
-	s.pendingCount--
-	s.lineages = append(s.lineages, reply.ArchivedLineages...)
+	delete(s.pending, name)
+	if reply.Error != "" {
+		s.failure = cmp.Or(s.failure, fmt.Sprintf("%s: %s", name, reply.Error))
+	} else {
+		s.isRead, s.lineages = true, append(s.lineages, reply.ArchivedLineages...)
+	}
 	return true
 }
 
-func (s *archiveSurvey) isComplete(now time.Duration) bool {
-	return s.pendingCount == 0 || now >= s.deadline
+// advance sends the requests that are due, and reports whether no further answer is awaited.
+func (s *archiveSurvey) advance(now time.Duration) (isComplete bool, err error) {
+	connections, elapsed := s.network.GetConnections(), now-s.startedAt
+	if !s.isRead && (len(s.pending) == 0 || now >= s.askAt) {
+		count := min(archiveReaderCount, len(s.unasked))
+		for _, name := range s.unasked[:count] {
+			s.pending[name] = 0
+		}
+		s.unasked, s.askAt = s.unasked[count:], now+archiveReadTimeout
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.pending)) {
+		if connection := connections[name]; connection != 0 && connection != s.pending[name] {
+			s.pending[name] = connection
+			s.network.SendNode(connection, &wire.Task{ID: s.id, Kind: wire.TaskReadArchivedLineages})
+		}
+	}
+	switch {
+	case elapsed >= archiveReadTimeout && (len(s.lineages) > 0 || s.isOptional):
+		return true, nil
+	case len(s.pending) > 0 && elapsed < archiveRefusalTimeout:
+		return false, nil
+	case s.isRead || s.isOptional:
+		return true, nil
+	default:
+		return false, fmt.Errorf("%w (%s). Repair the access to it, and repeat the command. If the archive is lost, add --ignore-archive-errors: "+
+			"the approvals can then lose writes that only the archive has", api.ErrArchiveUnread, cmp.Or(s.failure, fmt.Sprintf("no answer within %v", archiveRefusalTimeout)))
+	}
 }
 
 // addArchivedLineages returns kept, extended by the newest archived lineage that continues it. The nodes hold no record of any
@@ -61,7 +105,7 @@ func (e *evidence) addArchivedLineages(kept branch) branch {
 	archived := slices.SortedFunc(slices.Values(e.archivedLineages), func(a, b model.Lineage) int { return compareRevisions(b.GetEnd(), a.GetEnd()) })
 	if index := slices.IndexFunc(archived, func(lineage model.Lineage) bool {
 		end := kept.lineage.GetEnd()
-		return !end.Epoch.IsZero() && lineage.Contains(end) && (e.Request.Keep == "" || lineage.GetEpoch() == end.Epoch)
+		return !end.Epoch.IsZero() && lineage.Contains(end) && e.mayKeep(&lineage)
 	}); index >= 0 && archived[index].GetLength() > kept.lineage.GetLength() {
 		kept = e.newBranch(archived[index])
 	}

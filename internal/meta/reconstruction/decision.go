@@ -1,6 +1,7 @@
 package reconstruction
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -60,7 +61,7 @@ func (e *evidence) findUnfetchedLog() *heldLog {
 
 // decide returns the first entry of epoch, or the entry of a repeated rebuild. findUnfetchedLog must have returned nil.
 func (e *evidence) decide(epoch model.ServiceEpoch) (*Decision, error) {
-	if err := e.checkNodes(); err != nil {
+	if err := cmp.Or(e.checkNodes(), e.checkKeptNode()); err != nil {
 		return nil, err
 	} else if e.isRepetition() {
 		return e.decideRepetition()
@@ -69,8 +70,11 @@ func (e *evidence) decide(epoch model.ServiceEpoch) (*Decision, error) {
 		_, found := held.findContradiction(lineage)
 		return found || held.hasAppliedBeyond(lineage)
 	})
+	if result.problem == "" && !e.mayKeep(&result.state.Lineage) {
+		result.problem = api.ProblemOtherBranch
+	}
 	decision := &Decision{Result: e.describeProof(&result)}
-	if err := e.checkForce(&decision.Result); err != nil {
+	if err := cmp.Or(e.checkBranches(&result), e.checkForce(&decision.Result)); err != nil {
 		return nil, err
 	}
 	command := &decision.Command
@@ -91,25 +95,29 @@ func (e *evidence) decide(epoch model.ServiceEpoch) (*Decision, error) {
 }
 
 // forceRebuild completes command, which has a Start, without a proof.
-func (e *evidence) forceRebuild(command *metastate.Command) error {
+func (e *evidence) forceRebuild(command *metastate.Command) (err error) {
 	// Only a disk has the Origin, without which the rebuilt service would refuse every node that returns.
 	if !slices.ContainsFunc(e.disks, func(held *disk) bool { return !held.isEmpty() }) {
 		return errors.New("no node that answered has data of this cluster; start the nodes, and check their mounts")
 	}
-	keptStates, _ := e.listKeptStates()
-	states, _ := e.listStates(e.getSnapshotEpoch())
-	states = slices.Concat(keptStates, states)
-	kept, err := e.selectBranch(states)
-	if err != nil {
-		return err
-	}
+	states := e.listFetchedStates()
+	kept := e.selectBranch(states)
 	kept = e.addArchivedLineages(kept)
 	if command.Start.Kind = model.LeadershipForcedRebuild; kept.getReportsFrom() != (model.Revision{}) {
 		command.Start.ReportsFrom = new(kept.getReportsFrom())
 	}
-	states = slices.DeleteFunc(states, func(state *metastate.State) bool { return !kept.opened.Contains(state.Applied) })
-	command.Rebuild, err = e.newForcedState(&kept, append(states, &metastate.State{})[0])
+	bases := slices.DeleteFunc(slices.Clone(states), func(state *metastate.State) bool { return !kept.opened.Contains(state.Applied) })
+	command.Rebuild, err = e.newForcedState(&kept, append(bases, &metastate.State{})[0], states)
 	return err
+}
+
+// listFetchedStates returns the states of the highest epoch and of that of the node in Request.Keep, newest first.
+func (e *evidence) listFetchedStates() []*metastate.State {
+	states, _ := e.listStates(e.getSnapshotEpoch())
+	keptStates, _ := e.listKeptStates()
+	states = slices.Concat(states, keptStates)
+	slices.SortStableFunc(states, func(a, b *metastate.State) int { return compareRevisions(b.Applied, a.Applied) })
+	return states
 }
 
 // listKnownNames returns the nodes that a cluster file or the members' log names, and those that have answered. It may repeat one.

@@ -156,7 +156,7 @@ func (e *evidence) findOriginOfRevision(revision model.Revision) uint64 {
 	return 0
 }
 
-// getHighestEpoch returns the highest service epoch of the members' log and of the disks.
+// getHighestEpoch returns the highest service epoch that the members' log, the disks and the fetched logs have or reserve.
 func (e *evidence) getHighestEpoch() model.ServiceEpoch {
 	epochs := []model.ServiceEpoch{e.State.Applied.Epoch}
 	for _, held := range e.disks {
@@ -164,6 +164,12 @@ func (e *evidence) getHighestEpoch() model.ServiceEpoch {
 	}
 	for _, lineage := range e.archivedLineages {
 		epochs = append(epochs, lineage.GetEpoch())
+	}
+	epochs = append(epochs, e.State.Lineage.GetReservedEpoch())
+	for _, state := range e.states {
+		if !e.isRepetition() { // A repetition fetches the logs of replaced services.
+			epochs = append(epochs, state.Lineage.GetReservedEpoch())
+		}
 	}
 	return slices.MaxFunc(epochs, model.ServiceEpoch.Compare)
 }

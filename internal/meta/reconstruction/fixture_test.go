@@ -33,7 +33,9 @@ type testCluster struct {
 	nodes       []*testNode
 	connections map[string]uint64
 	// first is the state after the bootstrap, whose snapshot each node holds.
-	first      *metastate.State
+	first *metastate.State
+	// confirmed is the newest revision that the halted members know to be confirmed.
+	confirmed  model.Revision
 	lastID     uint64
 	deliveries []func(*Rebuild)
 }
@@ -142,7 +144,8 @@ func (c *testCluster) SendNode(connection uint64, message wire.Message) {
 
 func (c *testCluster) runRebuild(request api.MetaRebuildRequest) (*Decision, error) {
 	rebuild := NewRebuild(&Input{
-		Request: request, State: &metastate.State{Rollback: "lost"}, Term: 1, File: c.file, FileDefinition: c.first.Definition, PlacePartitions: placeInOrder,
+		Request: request, State: &metastate.State{Rollback: "lost", Confirmed: c.confirmed}, Term: 1,
+		File: c.file, FileDefinition: c.first.Definition, PlacePartitions: placeInOrder,
 	}, c, 0)
 	for now := time.Duration(0); ; now += 10 * time.Millisecond {
 		if decision, err := rebuild.Advance(now); decision != nil || err != nil {

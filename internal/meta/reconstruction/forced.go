@@ -37,8 +37,8 @@ func (b *branch) addFork(fork model.Revision) {
 func (b *branch) getReportsFrom() model.Revision { return *cmp.Or(b.fork, new(b.lineage.GetEnd())) }
 
 // selectBranch returns the newest lineage, of those that no disk contradicts if there is one. With Request.Keep, it must continue
-// the lineage of that node within its epoch. states are those of the fetched logs.
-func (e *evidence) selectBranch(states []*metastate.State) (branch, error) {
+// the lineage of that node. states are those of the fetched logs.
+func (e *evidence) selectBranch(states []*metastate.State) branch {
 	var lineages []model.Lineage
 	for _, state := range states {
 		lineages = append(lineages, state.Lineage)
@@ -48,32 +48,24 @@ func (e *evidence) selectBranch(states []*metastate.State) (branch, error) {
 			lineages = append(lineages, held.getLineage())
 		}
 	}
-	if name := e.Request.Keep; name != "" {
-		kept := e.findDisk(name)
-		if kept == nil || kept.Lineage.IsEmpty() {
-			return branch{}, fmt.Errorf("--keep names node %q, which did not answer or has no metadata of cluster version %d", name, model.LineageVersion)
-		}
-		lineages = slices.DeleteFunc(lineages, func(lineage model.Lineage) bool {
-			return lineage.GetEpoch() != kept.Lineage.GetEpoch() || !lineage.Contains(kept.Lineage.GetEnd())
-		})
-	}
+	lineages = slices.DeleteFunc(lineages, func(lineage model.Lineage) bool { return !e.mayKeep(&lineage) })
 	if len(lineages) == 0 {
 		// Nothing tells the branches of cluster version 3 apart. The lead covers the terms that no disk has shown.
 		lineage := model.NewLineage([]model.Leadership{model.NewUnrecordedLeadership(e.getHighestTerm() + model.UnknownTermLead)})
-		return branch{lineage: lineage, opened: lineage, fork: &model.Revision{}}, nil
+		return branch{lineage: lineage, opened: lineage, fork: &model.Revision{}}
 	}
 	slices.SortStableFunc(lineages, func(a, b model.Lineage) int { return compareRevisions(b.GetEnd(), a.GetEnd()) })
 	for _, lineage := range slices.CompactFunc(slices.Clone(lineages), func(a, b model.Lineage) bool { return a.GetEnd().HasSameLeadership(b.GetEnd()) }) {
 		if candidate := e.newBranch(lineage); candidate.fork == nil {
-			return candidate, nil
+			return candidate
 		}
 	}
-	return e.newBranch(lineages[0]), nil
+	return e.newBranch(lineages[0])
 }
 
 // newForcedState returns the state in which every partition of kept awaits an approval. base is the newest fetched state of that
-// branch, or the empty one.
-func (e *evidence) newForcedState(kept *branch, base *metastate.State) (*metastate.State, error) {
+// branch, or the empty one. replaced holds the fetched states of every branch, newest first.
+func (e *evidence) newForcedState(kept *branch, base *metastate.State, replaced []*metastate.State) (*metastate.State, error) {
 	definition := e.mergeDefinitions(&kept.opened, base.Definition)
 	if err := e.checkNodeOrder(definition); err != nil {
 		return nil, err
@@ -103,6 +95,7 @@ func (e *evidence) newForcedState(kept *branch, base *metastate.State) (*metasta
 	}
 	e.expelReplacedServers(state)
 	state.Roster = e.newRoster(state)
+	state.Roster.Former = e.findReplacedQuorumSet(state, replaced)
 	return state, nil
 }
 

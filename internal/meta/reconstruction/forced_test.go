@@ -31,7 +31,7 @@ func applyDecision(decision *Decision, stamp uint64) *metastate.State {
 }
 
 func TestForcedRebuildKeepsOneBranchAndReportsFromTheFork(t *testing.T) {
-	for keep, expectedDecree := range map[string]model.Decree{"": 30, "n0": 20, "n1": 30} {
+	for keep, expectedDecree := range map[string]model.Decree{"n0": 20, "n1": 30} {
 		c, fork := newForkedCluster(t)
 		decision := c.forceRebuild(keep)
 		require.Equal(t, &fork.Applied, decision.Command.Start.ReportsFrom)
@@ -54,7 +54,7 @@ func TestForcedRebuildReportsAllOfAnAdoptedCopy(t *testing.T) {
 		node.snapshots = nil
 	}
 	c.nodes[1].dump.Records, c.nodes[2].dump.Records = nil, nil
-	record := getFirstRecord(c.forceRebuild(""))
+	record := getFirstRecord(c.forceRebuild("n1"))
 	require.Equal(t, &c.nodes[0].dump.Records[0].Revision, record.Adopted)
 	require.EqualValues(t, 1, record.ReportStart)
 }
@@ -73,7 +73,7 @@ func TestForcedRebuildsThatDidNotHearEachOtherLeaveNoProof(t *testing.T) {
 		}
 	}
 	c.connections["n0"], c.connections["n1"] = 1, 2
-	require.Equal(t, api.ProblemContradiction, c.forceRebuild("").Result.Problem)
+	require.Equal(t, api.ProblemContradiction, c.forceRebuild("n2").Result.Problem)
 }
 
 func TestForcedRebuildKeepsTheLongestPeriodsAndTheLatestTime(t *testing.T) {
@@ -81,7 +81,7 @@ func TestForcedRebuildKeepsTheLongestPeriodsAndTheLatestTime(t *testing.T) {
 	c.nodes[0].dump.Definition = new(*c.first.Definition)
 	c.nodes[0].dump.Definition.Revision = c.nodes[0].dump.Newest
 	c.nodes[0].dump.Definition.Settings.IsolationTimeout, c.nodes[0].dump.ClusterTime = time.Hour, 77
-	state := c.forceRebuild("").Command.Rebuild
+	state := c.forceRebuild("n1").Command.Rebuild
 	require.Zero(t, state.Definition.Settings.IsolationTimeout)
 	require.Equal(t, time.Hour, state.Definition.FormerIsolationTimeout)
 	require.EqualValues(t, 77, state.Time)

@@ -56,8 +56,11 @@ type Rebuild struct {
 	fetcher  *fetcher
 	// isForced is set once a decision has had no proof.
 	isForced bool
-	// archive is nil before phaseDryRun.
+	// archive is nil until a decision has had no proof.
 	archive *archiveSurvey
+	// fencedEpochs lists the new epochs that the nodes were asked to sync. withdrawal is nil until a refusal follows one.
+	fencedEpochs []model.ServiceEpoch
+	withdrawal   *withdrawal
 }
 
 // NewRebuild starts a rebuild at the monotonic time now.
@@ -69,11 +72,22 @@ func NewRebuild(input *Input, network Network, now time.Duration) *Rebuild {
 
 // HandleReply takes a message of the named node, and reports whether that answers a request of the rebuild.
 func (r *Rebuild) HandleReply(name string, message wire.Message) bool {
-	return r.survey.handleReply(name, message) || r.fetcher.handleReply(message) || r.archive.handleReply(message)
+	return r.withdrawal.handleReply(name, message) || r.survey.handleReply(name, message) || r.fetcher.handleReply(message) || r.archive.handleReply(name, message)
 }
 
 // Advance sends the requests that are due. It returns the decision or the refusal once there is one, and until then neither.
 func (r *Rebuild) Advance(now time.Duration) (*Decision, error) {
+	if r.withdrawal == nil {
+		decision, err := r.advancePhases(now)
+		if err == nil || len(r.fencedEpochs) == 0 {
+			return decision, err
+		}
+		r.withdrawal = startWithdrawal(r.network, r.fencedEpochs, err, now)
+	}
+	return nil, r.withdrawal.getRefusal(now)
+}
+
+func (r *Rebuild) advancePhases(now time.Duration) (*Decision, error) {
 	for {
 		switch r.phase {
 		case phaseListing, phaseFencing:
@@ -85,15 +99,29 @@ func (r *Rebuild) Advance(now time.Duration) (*Decision, error) {
 			}
 			r.phase++
 		case phaseDryRun, phaseDeciding:
-			if !r.fetcher.advance(now) || r.phase == phaseDryRun && !r.collectArchivedLineages(now) {
+			if !r.fetcher.advance(now) {
 				return nil, nil
 			}
+			if isComplete, err := r.collectArchivedLineages(now); !isComplete {
+				return nil, err
+			}
+			// The fetched log may reserve an epoch. The archive's epochs concern only the further round of a forced rebuild.
+			if r.phase == phaseDeciding && (r.archive == nil || r.isForced) && r.evidence.getHighestEpoch().IsAfter(r.survey.epoch) {
+				return nil, ErrSuperseded
+			}
 			decision, err := r.evidence.decide(r.survey.epoch)
+			if err == nil && !decision.Result.Proven && !r.evidence.isRepetition() && r.archive == nil {
+				r.archive = r.evidence.newArchiveSurvey(r.network, now)
+				continue
+			}
 			if err != nil || r.evidence.Request.DryRun || r.phase == phaseDeciding && (decision.Result.Proven || r.isForced) {
 				return decision, err
 			}
 			r.isForced = !decision.Result.Proven
 			r.survey, r.phase = newSurvey(r.network, r.selectEpoch(), now), phaseFencing
+			if !r.evidence.isRepetition() {
+				r.fencedEpochs = append(r.fencedEpochs, r.survey.epoch)
+			}
 		}
 	}
 }
@@ -139,10 +167,10 @@ func (r *Rebuild) collectDisks(now time.Duration) (isComplete bool, err error) {
 }
 
 // collectArchivedLineages adds the archive's lineages to the evidence, and reports whether no further answer is awaited.
-func (r *Rebuild) collectArchivedLineages(now time.Duration) (isComplete bool) {
-	if r.archive == nil {
-		r.archive = r.evidence.startArchiveSurvey(r.network, now)
+func (r *Rebuild) collectArchivedLineages(now time.Duration) (isComplete bool, err error) {
+	if r.archive == nil || r.isForced {
+		return true, nil
 	}
 	r.evidence.archivedLineages = r.archive.lineages
-	return r.archive.isComplete(now)
+	return r.archive.advance(now)
 }

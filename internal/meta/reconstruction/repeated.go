@@ -106,6 +106,9 @@ func (r *repetition) proveLogBefore(rebuild model.Leadership) proof {
 		extended := result.state.Lineage
 		extended.OpenLastLeadership()
 		r.leaderships, index = append(listLeaderships(&extended), r.leaderships[index:]...), extended.GetLength()
+	} else if !r.State.Lineage.Contains(result.state.Applied) {
+		// The lineage lacks leaderships of the log, so only the reports of the forced rebuild excuse a disk that has followed them.
+		result.problem = api.ProblemApprovedRebuild
 	}
 	if result.problem != "" {
 		return result

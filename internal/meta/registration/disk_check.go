@@ -9,6 +9,14 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
+// Only this is evidence that the log has lost entries, and halts the service:
+//
+//   - A disk has an entry that a service has committed, that the log lacks, and on which a write may depend: it is known to be
+//     confirmed, or is not of an earlier epoch. A forced rebuild whose reports cover its branch excuses it, unless its epoch is higher.
+//   - The nodes that have accepted a higher epoch are a confirmation quorum, or the others are none. Fewer only dispute the log.
+//
+// An entry that this leader has committed and not applied is in the log. A disk of another bootstrap is refused, and not compared.
+
 // diskCheck compares the log with a disk that has revisions outside the lineage.
 type diskCheck struct {
 	connection uint64
@@ -26,8 +34,8 @@ func getDiskRevisions(reported *model.DiskRevisions, newest model.Revision) mode
 	return model.DiskRevisions{Newest: newest}
 }
 
-// checkDisk reports whether disk, which the process at connection holds, is known not to contradict the log. It halts the
-// leader if it does. If the answer needs the disk's lineage, it asks for that and later calls repeatMessage.
+// checkDisk reports whether the leader may use disk, which the process at connection holds. It halts the leader if the disk
+// contradicts the log. If the answer needs the disk's lineage, it asks for that and later calls repeatMessage.
 func (r *Registrar) checkDisk(connection leadership.Connection, disk model.DiskRevisions, repeatMessage func()) bool {
 	lineage := &r.State.Lineage
 	if r.commits.IsPending(disk.Confirmed) { // A holder can learn of a confirmation before the leader applies the entry.
@@ -36,27 +44,29 @@ func (r *Registrar) checkDisk(connection leadership.Connection, disk model.DiskR
 	if r.commits.IsPending(disk.Held) {
 		disk.Held = model.Revision{}
 	}
+	accepted := disk.Epoch
+	disk.Epoch = disk.GetEntryEpoch()
 	switch {
 	case r.IsHalted():
 		return false
 	case disk.Epoch.IsAfter(lineage.GetEpoch()):
 		r.haltService(connection.Name, &model.LogContradiction{HigherEpoch: disk.Epoch})
 		return false
-	case disk.Held.Epoch.IsAfter(lineage.GetEpoch()):
-		r.haltService(connection.Name, &model.LogContradiction{HigherEpoch: disk.Held.Epoch})
+	case lineage.IsEmpty() && !accepted.IsZero():
+		r.haltService(connection.Name, &model.LogContradiction{HigherEpoch: accepted})
 		return false
 	case lineage.IsEmpty() && !r.State.Contains(disk.Newest):
 		r.haltService(connection.Name, &model.LogContradiction{Missing: disk.Newest})
 		return false
 	case lineage.IsEmpty() || lineage.ContainsDisk(disk):
-		return true
+		return r.notePromise(connection.Name, accepted)
 	}
 	check := r.diskChecks[connection.Name]
 	if check == nil || check.disk != disk || check.connection != connection.ID {
 		check = &diskCheck{connection: connection.ID, disk: disk, taskID: r.operations.NewReplyID()}
 		r.diskChecks[connection.Name] = check
 	} else if check.repeatMessage == nil {
-		return true
+		return r.notePromise(connection.Name, accepted)
 	}
 	check.repeatMessage = repeatMessage
 	r.Driver.SendNode(connection.ID, &wire.Task{ID: check.taskID, Kind: wire.TaskReadLineage})

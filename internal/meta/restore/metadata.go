@@ -122,14 +122,14 @@ func (m *MetadataRestorer) startMetadataRebuild(request api.MetaRebuildRequest, 
 	})
 }
 
-// mayAdvanceRepeatedRebuild is false while a pending entry changes a record, and for a while as a returned node registers. Only a
+// mayAdvanceRepeatedRebuild is false while a pending entry changes a record or the lineage, and for a while as a returned node registers. Only a
 // registered disk can become a witness.
 func (m *MetadataRestorer) mayAdvanceRepeatedRebuild(startedAt time.Duration) bool {
 	isRegistering := func(session *liveness.Session) bool {
 		return m.nodes.GetConnections()[m.GetNodeName(session.GetNode())] > session.GetConnection()
 	}
 	return (m.Now() >= startedAt+operation.TaskTimeout || !slices.ContainsFunc(m.nodes.ListSessions(), isRegistering)) &&
-		!slices.ContainsFunc(m.proposals.ListPendingCommands(), func(command *metastate.Command) bool { return len(command.Changes) > 0 })
+		!slices.ContainsFunc(m.proposals.ListPendingCommands(), func(command *metastate.Command) bool { return len(command.Changes) > 0 || command.Start != nil })
 }
 
 func (m *MetadataRestorer) proposeRebuiltState(rebuild *reconstruction.Rebuild, command *metastate.Command, resume func(*MetadataRestorer), done func(api.MetaRebuild, error)) {
@@ -149,6 +149,7 @@ func (m *MetadataRestorer) resumeRebuild(request api.MetaRebuildRequest, result 
 			done(result, err)
 			return
 		}
+		request.Keep = "" // The rebuild has obeyed it.
 		m.startMetadataRebuild(request, func(repeated api.MetaRebuild, err error) {
 			if err == nil {
 				result.Complete, result.Incomplete, result.Unproven = repeated.Complete, repeated.Incomplete, repeated.Unproven
@@ -194,9 +195,13 @@ func (m *MetadataRestorer) answerRebuild(result api.MetaRebuild, done func(api.M
 
 // describeStoredRebuild returns the present result of the last rebuild.
 func (m *MetadataRestorer) describeStoredRebuild() api.MetaRebuild {
-	result := api.MetaRebuild{Proven: !slices.ContainsFunc(m.State.Lineage.ListForcedRebuilds(), func(rebuild model.Leadership) bool {
-		return rebuild.Epoch == m.State.Applied.Epoch
-	})}
+	lineage, epoch := &m.State.Lineage, m.State.Applied.Epoch
+	for index := lineage.GetLength() - 1; index > 0; index-- {
+		if held := lineage.GetLeadership(index); held.Kind == model.LeadershipReservedEpoch && held.Epoch == epoch {
+			epoch = lineage.GetLeadership(index - 1).Epoch // No rebuild has started the later one.
+		}
+	}
+	result := api.MetaRebuild{Proven: !slices.ContainsFunc(lineage.ListForcedRebuilds(), func(rebuild model.Leadership) bool { return rebuild.Epoch == epoch })}
 	for node, name := range m.State.Definition.NodeNames {
 		if stored := m.State.GetNode(model.NodeID(node)); name != "" && stored.Address.Run == 0 && !stored.Decommissioned {
 			result.Unheard = append(result.Unheard, name)

@@ -10,6 +10,7 @@ import (
 // RebuildMeta restores a lost or rolled-back metadata service from the nodes. It ignores parameters.Listed and parameters.WasHalted.
 func (c *Client) RebuildMeta(ctx context.Context, parameters api.MetaRebuildRequest) (*api.MetaRebuild, error) {
 	path, request := api.PathRebuildMeta, api.Request{Nodes: parameters.Gone, Force: parameters.Force, Node: parameters.Keep}
+	request.IgnoresArchiveErrors = parameters.IgnoresArchiveErrors
 	if parameters.DryRun {
 		path = api.PathPreviewMetaRebuild
 	} else {

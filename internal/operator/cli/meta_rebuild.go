@@ -12,17 +12,22 @@ import (
 
 func newMetaRebuildCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "rebuild [--dry-run] [--gone NODE,...] [--force [--keep NODE]]",
+		Use:   "rebuild [--dry-run] [--gone NODE,...] [--force [--keep NODE] [--ignore-archive-errors]]",
 		Short: "Restore a lost or rolled-back metadata service from the log that the nodes hold",
 	}
 	var request api.MetaRebuildRequest
 	command.Flags().StringSliceVar(&request.Gone, "gone", nil, "`NODES` for which the rebuild does not wait, and which count as unheard")
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "show what the rebuild would prove, and change nothing")
 	command.Flags().BoolVar(&request.Force, "force", false, "rebuild even without a proof; every partition then needs an approval")
-	command.Flags().StringVar(&request.Keep, "keep", "", "with --force, keep the branch of the metadata that `NODE` has followed (default: the newest)")
+	command.Flags().StringVar(&request.Keep, "keep", "", "with --force, keep the branch of the metadata that `NODE` has followed; needed if the nodes know several")
+	command.Flags().BoolVar(&request.IgnoresArchiveErrors, "ignore-archive-errors", false,
+		"with --force, rebuild even if no node can read the archive; writes that only the archive has can then be lost")
 	return newOperatorCommand(command, func(o operation) error {
 		if request.Keep != "" && !request.Force {
 			return errors.New("--keep needs --force")
+		}
+		if request.IgnoresArchiveErrors && !request.Force {
+			return errors.New("--ignore-archive-errors needs --force")
 		}
 		result, err := o.client.RebuildMeta(o.Context(), request)
 		if err != nil {

@@ -34,6 +34,7 @@ func runBelowArchivedBallots(t *testing.T, script func(s *scenario, archived, la
 		archived := s.approveAndWrite(s.diagnosePartition(0).Loss)
 		require.NoError(s.t, s.SyncArchive())
 		s.setStoreFate(sim.StoreFails, 0, selectAllRequests)
+		s.ignoresArchiveErrors = true
 		loss := s.rebuildWithout(s.a, s.b)
 		s.ShiftAllWallClocks(offset)
 		later := s.approveAndWrite(loss)

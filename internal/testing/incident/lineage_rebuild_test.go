@@ -131,7 +131,7 @@ func TestRunThatHasFollowedAnotherBranchIsRefused(t *testing.T) {
 // rebuildKeeping forces a rebuild on the branch of kept.
 func (s *scenario) rebuildKeeping(kept *sim.Node) {
 	s.t.Helper()
-	_, err := s.RunMetaRebuild(api.MetaRebuildRequest{Force: true, Keep: getName(kept)})
+	_, err := s.RunMetaRebuild(api.MetaRebuildRequest{Force: true, Keep: getName(kept), IgnoresArchiveErrors: s.ignoresArchiveErrors})
 	require.NoError(s.t, err)
 	s.Run(time.Second)
 }

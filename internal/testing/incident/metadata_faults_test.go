@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -93,7 +94,17 @@ func (s *scenario) loseMetadata(absent ...*sim.Node) {
 // rebuildMetadata runs `meta rebuild --force`, which is proven if it can be.
 func (s *scenario) rebuildMetadata(gone ...*sim.Node) api.MetaRebuild {
 	s.t.Helper()
-	result, err := s.RunMetaRebuild(api.MetaRebuildRequest{Gone: getNames(gone...), Force: true})
+	return s.runRebuildOnNewestBranch(api.MetaRebuildRequest{Gone: getNames(gone...), Force: true, IgnoresArchiveErrors: s.ignoresArchiveErrors})
+}
+
+// runRebuildOnNewestBranch runs `meta rebuild`, which must succeed. If that asks for a branch, it keeps the newest.
+func (s *scenario) runRebuildOnNewestBranch(request api.MetaRebuildRequest) api.MetaRebuild {
+	s.t.Helper()
+	result, err := s.RunMetaRebuild(request)
+	if choice, needsChoice := errors.AsType[*api.BranchChoiceError](err); needsChoice {
+		request.Keep = choice.Branches[0].Nodes[0]
+		result, err = s.RunMetaRebuild(request)
+	}
 	require.NoError(s.t, err)
 	return result
 }

@@ -73,8 +73,7 @@ func (s *scenario) runRandomRestore(keepsLostBranch bool) {
 	if keepsLostBranch {
 		request.Keep = getName(late[0])
 	}
-	result, err := s.RunMetaRebuild(request)
-	require.NoError(s.t, err)
+	result := s.runRebuildOnNewestBranch(request)
 	require.True(s.t, result.Proven || len(early) > 1, "one node cannot have confirmed an entry of the restored service")
 	// A disk that has followed the restored service is no witness, so even a proof can need an approval.
 	if s.restoreService() == 0 || result.Proven {

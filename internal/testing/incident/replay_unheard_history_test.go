@@ -26,6 +26,7 @@ func TestReplayWithholdsAWriteThatDoesNotContinueTheBestCopy(t *testing.T) {
 		s.approveLoss(0, s.rebuildWithout(s.listNodesExcept(s.a, spares[0])...))
 		s.Run(2 * s.Config.Settings.IsolationTimeout)
 		require.NoError(s.t, s.SyncArchive())
+		s.ignoresArchiveErrors = true
 		writeAfterRebuild := func(isHigher bool, heard ...*sim.Node) *sim.Call {
 			if s.rebuildWithout(s.listNodesExcept(heard...)...); isHigher {
 				s.raiseBallots()

@@ -54,6 +54,8 @@ type scenario struct {
 	approvedLosses []approvedLoss
 	// isForkHidden suspends requireNoUnreportedLoss until a rebuild has heard of a second branch (U1).
 	isForkHidden bool
+	// ignoresArchiveErrors adds --ignore-archive-errors to rebuildMetadata and rebuildKeeping.
+	ignoresArchiveErrors bool
 }
 
 // runScript runs script once for each seed.

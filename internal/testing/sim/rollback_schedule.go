@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
@@ -38,8 +37,6 @@ type rollbackSchedule struct {
 	goneNodes []*Node
 	// isRebuilt is set from a rebuild until the next rollback.
 	isRebuilt bool
-	// unfinishedForcedCount counts the rebuilds with --force that have not reported a success.
-	unfinishedForcedCount int
 }
 
 // RunRollbackSchedule is RunSchedule with several rollbacks of the metadata log, most of them short, and an operator who
@@ -112,7 +109,7 @@ func (s *rollbackSchedule) advanceAlone(node *Node) {
 func (s *rollbackSchedule) observeCommit() {
 	s.revisions = append(s.revisions, s.GetState().Applied)
 	kind, isRebuild := s.findRebuildKind()
-	if s.isRebuilt = s.isRebuilt || isRebuild; s.isRebuilt && s.IsHalted() && !s.isHaltedByUnheardEpoch() {
+	if s.isRebuilt = s.isRebuilt || isRebuild; s.isRebuilt && s.IsHalted() {
 		s.failf("the service halts after a rebuild: %s", s.GetState().Rollback)
 	}
 	for _, node := range s.Nodes {
@@ -122,13 +119,6 @@ func (s *rollbackSchedule) observeCommit() {
 			s.machines[node.ID].hasReplacedDisk = true
 		}
 	}
-}
-
-// isHaltedByUnheardEpoch reports whether a gone node has returned with a higher service epoch, which an interrupted forced rebuild leaves.
-func (s *rollbackSchedule) isHaltedByUnheardEpoch() bool {
-	return s.unfinishedForcedCount > 0 && slices.ContainsFunc(s.goneNodes, func(node *Node) bool {
-		return strings.Contains(s.GetState().Rollback, "node "+node.Address().String()+" has seen service epoch")
-	})
 }
 
 // mayLackProof reports whether no entry was ever confirmed, or a fault may have destroyed the proof. Otherwise the operator never passes --force.
@@ -238,14 +228,9 @@ func (s *rollbackSchedule) startRebuild(gone []string) {
 	defer func() { s.meta.ignoredErr = nil }()
 	request := api.MetaRebuildRequest{Gone: gone}
 	StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.MetaRebuild, error)) {
-		if request.Force = s.mayLackProof(); request.Force {
-			s.unfinishedForcedCount++
-		}
+		request.Force = s.mayLackProof()
 		leader.RestoreMetadata(request, done)
 	}, func(result api.MetaRebuild, err error) {
-		if request.Force && err == nil {
-			s.unfinishedForcedCount--
-		}
 		s.tracef("meta rebuild without %v: %+v, %v", gone, result, err)
 	})
 }

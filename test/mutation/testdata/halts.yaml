@@ -16,3 +16,99 @@
   replacement: ''
   package: node/holder
   test: TestRepairedFrameCostsOneSnapshot
+- name: forced_rebuild_needs_the_replaced_quorum
+  file: meta/reconstruction/forced.go
+  text: 'state.Roster.Former = e.findReplacedQuorumSet(state, replaced)'
+  replacement: ''
+  package: testing/incident
+  test: TestForcedRebuildOfOneRackTakesNoWriteThatAProofWouldOmit
+- name: replaced_quorum_without_a_log
+  file: meta/reconstruction/replaced_quorum.go
+  text: 'for _, set := range sets {'
+  replacement: 'for _, set := range sets[:len(sets)-2] {'
+  package: meta/reconstruction
+  test: TestEveryProofHearsTwoHoldersOfAForcedRebuild
+- name: two_branches_need_a_choice
+  file: meta/reconstruction/branches.go
+  text: '!slices.ContainsFunc(e.disks, isRival)'
+  replacement: 'true'
+  package: testing/incident
+  test: TestForcedRebuildAsksForABranchAndKeepsIt
+- name: members_of_another_branch_need_a_choice
+  file: meta/reconstruction/branches.go
+  text: 'selected.opened.Contains(e.State.Confirmed)'
+  replacement: 'true'
+  package: meta/reconstruction
+  test: TestProofDoesNotOverrideTheChoiceOfABranch
+- name: keep_overrides_a_proof
+  file: meta/reconstruction/decision.go
+  text: '!e.mayKeep(&result.state.Lineage)'
+  replacement: 'false'
+  package: meta/reconstruction
+  test: TestProofDoesNotOverrideTheChoiceOfABranch
+- name: repetition_refuses_keep
+  file: meta/reconstruction/branches.go
+  text: 'case e.isRepetition():'
+  replacement: 'case false:'
+  package: testing/incident
+  test: TestForcedRebuildAsksForABranchAndKeepsIt
+- name: forced_rebuild_awaits_the_archive
+  file: meta/reconstruction/archived_lineages.go
+  text: '(len(s.lineages) > 0 || s.isOptional)'
+  replacement: 'true'
+  package: testing/incident
+  test: TestForcedRebuildDoesNotSkipTheArchive
+- name: archive_error_refuses_a_forced_rebuild
+  file: meta/reconstruction/archived_lineages.go
+  text: 'case s.isRead || s.isOptional:'
+  replacement: 'case true:'
+  package: testing/incident
+  test: TestForcedRebuildDoesNotSkipTheArchive
+- name: promise_is_no_rollback
+  file: meta/registration/disk_check.go
+  text: 'disk.Epoch = disk.GetEntryEpoch()'
+  replacement: ''
+  package: testing/incident
+  test: TestEpochOfAnInterruptedRebuildHaltsNothing
+- name: disputed_leader_assigns_nothing
+  file: meta/commit/holders.go
+  text: 'if p.IsDisputed() {'
+  replacement: 'if false {'
+  package: testing/incident
+  test: TestReplacedServiceThatMeetsAFencedNodeAssignsNothing
+- name: reserved_epoch_needs_a_confirmation
+  file: meta/registration/promises.go
+  text: 'case r.commits.IsConfirmed(r.State.Applied):'
+  replacement: 'default:'
+  package: testing/incident
+  test: TestReplacedServiceThatMeetsAFencedNodeAssignsNothing
+- name: proof_exceeds_a_reserved_epoch
+  file: meta/reconstruction/evidence.go
+  text: 'epochs = append(epochs, state.Lineage.GetReservedEpoch())'
+  replacement: '_ = state'
+  package: meta/reconstruction
+  test: TestProofTakesAnEpochAboveTheReservedOne
+- name: late_reservation_supersedes
+  file: meta/reconstruction/rebuild.go
+  text: 'r.phase == phaseDeciding && (r.archive == nil || r.isForced) &&'
+  replacement: 'false &&'
+  package: meta/reconstruction
+  test: TestReservationAfterTheDryRunSupersedesTheRebuild
+- name: refused_rebuild_withdraws_its_epoch
+  file: meta/reconstruction/rebuild.go
+  text: 'err == nil || len(r.fencedEpochs) == 0'
+  replacement: 'true'
+  package: testing/incident
+  test: TestRefusedRebuildLeavesNoFence
+- name: dry_run_needs_a_writable_identity
+  file: node/held_log.go
+  text: 'errors.Is(err, fs.ErrPermission)'
+  replacement: 'errors.Is(err, fs.ErrClosed)'
+  package: testing/incident
+  test: TestDryRunDoesNotCountOnANodeThatCannotSyncTheEpoch
+- name: approved_rebuild_keeps_its_reports
+  file: meta/reconstruction/repeated.go
+  text: '!r.State.Lineage.Contains(result.state.Applied)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestNodeOfAMissedLeadershipDoesNotHaltARepeatedRebuild

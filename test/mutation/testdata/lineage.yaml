@@ -54,8 +54,8 @@
   test: TestSyncedServiceEpochSurvivesAPowerCutAndHaltsTheLowerService
 - name: lineage_higher_epoch_halts
   file: meta/registration/disk_check.go
-  text: 'disk.Epoch.IsAfter(lineage.GetEpoch())'
-  replacement: 'false'
+  text: 'accepted := disk.Epoch'
+  replacement: 'accepted := model.ServiceEpoch{}'
   package: testing/incident
   test: TestSyncedServiceEpochSurvivesAPowerCutAndHaltsTheLowerService
 - name: lineage_lower_epoch_assigns_nothing

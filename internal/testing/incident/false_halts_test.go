@@ -1,0 +1,120 @@
+package incident
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/tools/fault"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+func TestEpochOfAnInterruptedRebuildHaltsNothing(t *testing.T) {
+	leads := map[string]uint32{"proven": 1, "forced": 1025, "three forced ones": 3075}
+	runVariants(t, sim.Options{Nodes: 4}, leads, func(s *scenario, lead uint32) {
+		write, generation := s.writeKey(), s.getGeneration(s.c)
+		epoch := model.ServiceEpoch{Number: s.GetState().Applied.Epoch.Number + lead}
+		s.requestDump(s.c, epoch)
+		if s.Release(); s.seed%2 == 0 {
+			s.cutPower(s.c)
+			s.c.Start()
+		}
+		s.ElectLeader()
+		s.requireNever(5*time.Second, "a halt", s.IsHalted)
+		require.True(s.t, s.GetState().Applied.Epoch.IsAfter(epoch))
+		s.waitUntilHealthy()
+		require.True(s.t, s.c.HasLease())
+		require.Equal(s.t, generation, s.getGeneration(s.c))
+		later := s.writeKey()
+		require.True(s.t, s.GetState().Lineage.ContainsBallot(later.Response.Ballot))
+
+		s.loseMetadata()
+		s.requireProvenRebuild()
+		s.waitUntilHealthy()
+		s.requireValues(write, later)
+	})
+}
+
+// The members are replaced ones. a has not been heard by the rebuild, and b has only been fenced.
+func TestReplacedServiceThatMeetsAFencedNodeAssignsNothing(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 9}, func(s *scenario) {
+		s.DeposeLeader(0)
+		original := s.SnapshotMeta()
+		s.loseMetadata(s.a)
+		s.Filter = func(_, to sim.Address, message wire.Message) sim.Fate {
+			switch message.(type) {
+			case *wire.Task, *wire.HeldLogRequest:
+			default:
+				if to == s.b.Address() {
+					return sim.Drop
+				}
+			}
+			return sim.Deliver
+		}
+		s.requireProvenRebuild(s.a)
+		s.Run(time.Second)
+		s.cutPower(s.Nodes...)
+		s.Filter = nil
+		s.switchMetadata(original)
+		s.b.Start()
+		s.Run(time.Second)
+		s.a.Start()
+		s.requireNever(20*time.Second, "the replaced service grants a lease", s.a.HasLease)
+		require.Equal(s.t, uint32(1), s.GetState().Applied.Epoch.Number)
+		s.c.Start()
+		s.waitUntil("an entry of the rebuilt service halts the replaced one", s.IsHalted)
+	})
+}
+
+func TestRefusedRebuildLeavesNoFence(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 4}, func(s *scenario) {
+		write := s.writeKey()
+		s.Run(time.Second)
+		s.DeposeLeader(0)
+		original := s.SnapshotMeta()
+		s.loseMetadata()
+		s.Filter = func(_, to sim.Address, message wire.Message) sim.Fate {
+			if task, isTask := message.(*wire.Task); isTask && !task.Epoch.IsZero() && to == s.c.Address() {
+				return sim.Drop // The node fails after the dry run.
+			}
+			return sim.Deliver
+		}
+		_, err := s.RunMetaRebuild(api.MetaRebuildRequest{})
+		require.ErrorIs(s.t, err, api.ErrNoProof)
+		s.Filter = nil
+		s.switchMetadata(original, s.Nodes...)
+		s.waitUntilHealthy()
+		s.requireValues(write)
+	})
+}
+
+func TestNodeOfAMissedLeadershipDoesNotHaltARepeatedRebuild(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 9, Partitions: 6, Configure: disableMarks}, func(s *scenario) {
+		early, last := s.Nodes[:3], s.Nodes[8]
+		s.waitForIdleDisks()
+		s.killNodes(early...)
+		s.ElectLeader()
+		s.Run(2 * time.Second)
+		s.forceRebuildWithout(s.Nodes[3:]...)
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.startNodes(s.Nodes[3:8]...)
+		_, err := s.RunMetaRebuild(api.MetaRebuildRequest{})
+		last.Start()
+		s.requireNever(3*time.Second, "a halt", s.IsHalted)
+		require.ErrorContains(s.t, err, "has missed an election")
+	})
+}
+
+func TestDryRunDoesNotCountOnANodeThatCannotSyncTheEpoch(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 4}, func(s *scenario) {
+		s.loseMetadata()
+		s.c.Disk.SetDenial(fault.Denial{Paths: []string{"identity"}})
+		s.Run(2 * fileCheckPeriod)
+		_, err := s.RunMetaRebuild(api.MetaRebuildRequest{DryRun: true})
+		require.ErrorContains(s.t, err, "the disks of "+getName(s.c)+" are damaged")
+	})
+}

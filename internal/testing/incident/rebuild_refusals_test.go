@@ -1,0 +1,96 @@
+package incident
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+)
+
+// The restored members have committed the newer entries, and only the other branch has writes.
+func TestForcedRebuildAsksForABranchAndKeepsIt(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 6, Configure: disableMarks}, func(s *scenario) {
+		spares := s.listNodesExcept(s.a, s.b, s.c)
+		s.LeaveFaultModel()
+		length := s.backUpAndKill(spares...)
+		s.dropReplica(s.c)
+		writes := s.writeKeys(3)
+		s.restoreMetadata(restoreVariant{restoredElectionCount: 3}, length, spares...)
+		s.Run(2 * time.Second)
+		s.haltMetadata(restoreVariant{})
+		_, err := s.RunMetaRebuild(api.MetaRebuildRequest{Force: true})
+		var choice *api.BranchChoiceError
+		require.ErrorAs(s.t, err, &choice)
+		require.Len(s.t, choice.Branches, 2)
+		require.ElementsMatch(s.t, getNames(spares...), choice.Branches[0].Nodes)
+		require.ElementsMatch(s.t, getNames(s.a, s.b), choice.Branches[1].Nodes)
+
+		s.rebuildKeeping(s.a)
+		_, err = s.RunMetaRebuild(api.MetaRebuildRequest{Force: true, Keep: getName(spares[0])})
+		require.ErrorContains(s.t, err, "needs a halted service")
+		s.restoreService()
+		s.requireValues(writes...)
+	})
+}
+
+// loseArchivedLeadership leaves only c, which has missed the leadership of the returned writes. The archive has those.
+func (s *scenario) loseArchivedLeadership() []*sim.Call {
+	s.dropReplica(s.c)
+	s.ElectLeader()
+	s.killNodes(s.a)
+	s.startNodes(s.a)
+	s.waitForWriteSet(s.a, s.b)
+	writes := s.writeKeys(3)
+	require.NoError(s.t, s.SyncArchive())
+	s.loseMetadata(s.a, s.b)
+	for _, node := range []*sim.Node{s.a, s.b} {
+		node.Wipe()
+		node.Start()
+	}
+	s.Run(time.Second)
+	return writes
+}
+
+func TestForcedRebuildDoesNotSkipTheArchive(t *testing.T) {
+	type variant struct {
+		fate      sim.StoreFate
+		delay     time.Duration
+		isRefused bool
+	}
+	variants := map[string]variant{"slow": {sim.StoreIsSlow, 4 * time.Second, false}, "hung": {sim.StoreIsSlow, 70 * time.Second, true}, "failing": {sim.StoreFails, 0, true}}
+	runVariants(t, sim.Options{Configure: configureDonor}, variants, func(s *scenario, variant variant) {
+		writes := s.loseArchivedLeadership()
+		s.setStoreFate(variant.fate, variant.delay, selectAllRequests)
+		var results []error
+		s.StartMetaRebuild(api.MetaRebuildRequest{Force: true}, func(_ api.MetaRebuild, err error) { results = append(results, err) })
+		require.True(s.t, s.RunUntil(2*time.Minute, func() bool { return len(results) > 0 }))
+		s.Store.Filter = nil
+		if variant.isRefused {
+			require.ErrorIs(s.t, results[0], api.ErrArchiveUnread)
+			s.rebuildMetadata()
+		} else {
+			require.NoError(s.t, results[0])
+		}
+		s.restoreService()
+		s.requireValues(writes...)
+	})
+}
+
+func TestForcedRebuildIgnoresALostArchiveOnRequest(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureDonor}, func(s *scenario) {
+		s.loseArchivedLeadership()
+		s.setStoreFate(sim.StoreFails, 0, selectAllRequests)
+		s.requireNeedsApproval(s.runRebuild(api.MetaRebuildRequest{Force: true, IgnoresArchiveErrors: true}))
+	})
+}
+
+func TestProvenRebuildNeedsNoArchive(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureDonor}, func(s *scenario) {
+		s.loseMetadata()
+		s.setStoreFate(sim.StoreFails, 0, selectAllRequests)
+		require.True(s.t, s.rebuildMetadata().Proven)
+	})
+}

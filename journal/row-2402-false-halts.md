@@ -1,0 +1,31 @@
+# Row 2402: halts without a missing entry
+
+**Found by** independent tests of the metadata service and of the documented limits. One of the cases had shown in rollback seed 969, and had got an exception in the oracle.
+
+**Rule.** `meta/registration/disk_check.go` lists what is evidence of a rollback. A service epoch without an entry is not: the node has only promised it to a rebuild.
+
+| Case | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A node that saw an interrupted rebuild returns | Any higher epoch halted the service | The leader assigns nothing until it has confirmed an entry that reserves a higher epoch, and then starts that epoch | `TestEpochOfAnInterruptedRebuildHaltsNothing`, `TestReplacedServiceThatMeetsAFencedNodeAssignsNothing` |
+| A rebuild is refused after its fence, and the members' own disks return | A node that could not write its identity passed the dry run | It fails the dry run. A rebuild that is refused later withdraws its epoch | `TestDryRunDoesNotCountOnANodeThatCannotSyncTheEpoch`, `TestRefusedRebuildLeavesNoFence` |
+| A tolerated node returns after an approval and a repeated proof | The proof ended the forced rebuild's excuse, and could not insert the leaderships that it had missed | That proof is refused | `TestNodeOfAMissedLeadershipDoesNotHaltARepeatedRebuild` |
+
+The oracle of the rollback schedules has no exception any more.
+
+**Options for the first case.**
+
+| Option | Result |
+| --- | --- |
+| Ignore the promise | The node never joins, and replaced members that meet it serve stale reads |
+| Let the node forget it after a timeout | Safe only if the rebuild's clock runs |
+| Run a proven rebuild automatically | It fences a healthy cluster, and needs almost every node |
+| Start a higher epoch in one entry | It can override a proof that completes meanwhile |
+| Reserve the epoch in a confirmed entry first | Chosen. The reservation is a kind of leadership, and the epoch follows from it, so no format changes |
+
+Each of the two entries restarts the leader's components. A fence of the former ballot base could otherwise be sealed after the new one.
+
+**Cost.** The raise delays renewals and failovers like two elections. While a promise is known and no quorum runs, a single replica serves no reads; before, the service halted. A repeated rebuild
+after an approval proves nothing if the forced one has missed an election.
+
+**What remains.** The service still halts if an interrupted rebuild has fenced a quorum, or if a node has stored its first entry. Either may belong to a service that has confirmed entries.
+`meta rebuild` ends that halt.
