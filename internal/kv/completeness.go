@@ -27,8 +27,9 @@ type verdictCache struct {
 
 // collectionCheck compares the records of one collection with its header.
 type collectionCheck struct {
-	scope  historyScope
-	prefix []byte
+	scope     historyScope
+	prefix    []byte
+	valueType model.ValueType
 	// logged holds the names that the log writes, and expected the checksum of the stored records with any other name.
 	logged     map[string]bool
 	expected   uint64
@@ -60,14 +61,17 @@ func (m *Machine) addVerdicts(checks []*collectionCheck) {
 }
 
 // addCheck takes the checksum of the collection's header at the end of the log.
-func (r *tableReads) addCheck(m *Machine, prefix []byte, logged *sortedElements, checksum uint64) {
-	check := &collectionCheck{scope: m.getHistoryScope(), prefix: append([]byte{}, prefix...), logged: map[string]bool{}, expected: checksum}
+func (r *tableReads) addCheck(m *Machine, collection transaction.Collection, entries []model.Entry, logged *sortedElements, checksum uint64) {
+	check := &collectionCheck{
+		scope: m.getHistoryScope(), prefix: append([]byte{}, collection.Prefix...), valueType: collection.Type, logged: map[string]bool{}, expected: checksum,
+	}
 	if logged != nil {
 		for name := range logged.deletes {
 			check.logged[name] = true
 		}
-		logged.puts.Scan(func(name string, _ location) bool {
-			check.logged[name], check.expected = true, check.expected-model.HashElementName([]byte(name))
+		logged.puts.Scan(func(name string, newest location) bool {
+			check.logged[name] = true
+			check.expected -= model.HashElement(collection.Type, []byte(name), newest.getOperation(entries).Value)
 			return true
 		})
 	}
@@ -76,9 +80,9 @@ func (r *tableReads) addCheck(m *Machine, prefix []byte, logged *sortedElements,
 
 func (c *collectionCheck) run(store *table.Store, partition model.PartitionID, manifest *model.Manifest) error {
 	var checksum uint64
-	_, err := store.VisitElements(partition, manifest, getElementRange(c.prefix, &transaction.Range{}), func(key, _ []byte) bool {
+	_, err := store.VisitElements(partition, manifest, getElementRange(c.prefix, &transaction.Range{}), func(key, value []byte) bool {
 		if name := key[len(c.prefix):]; !c.logged[string(name)] {
-			checksum += model.HashElementName(name)
+			checksum += model.HashElement(c.valueType, name, value)
 		}
 		return true
 	})

@@ -116,7 +116,7 @@ func mergeElements(a, b []transaction.Element, selected *transaction.Range) []tr
 func (s *source) IsComplete(collection transaction.Collection, checksum uint64) bool {
 	isComplete, isKnown := s.machine.findVerdict(collection.Prefix)
 	if !isKnown {
-		s.reads.addCheck(s.machine, collection.Prefix, s.index.sortElements(s.entries, collection), checksum)
+		s.reads.addCheck(s.machine, collection, s.entries, s.index.sortElements(s.entries, collection), checksum)
 	}
 	return isComplete || !isKnown
 }

@@ -55,7 +55,7 @@ type CollectionHeader struct {
 	Incarnation Decree
 	// Length is the number of fields, items or members. Head is the position of a list's first item.
 	Length, Head int64
-	// Checksum is the sum of HashElementName over the collection's records.
+	// Checksum is the sum of HashElement over the collection's records.
 	Checksum uint64
 	// LossMark identifies the partition's approved losses at the last time that the records were known to match Checksum.
 	LossMark uint64
@@ -66,8 +66,16 @@ type CollectionHeader struct {
 	ImportTag uint64
 }
 
-// HashElementName returns the term of one record in CollectionHeader.Checksum.
+// HashElementName returns the hash of an element's name.
 func HashElementName(name []byte) uint64 { return xxh3.Hash(name) }
+
+// HashElement returns the term of one record in CollectionHeader.Checksum. That of a list covers the value, because items move between names.
+func HashElement(collectionType ValueType, name, value []byte) uint64 {
+	if collectionType == TypeList {
+		return xxh3.HashSeed(value, HashElementName(name))
+	}
+	return HashElementName(name)
+}
 
 // Append appends the encoding of h to buffer.
 func (h *CollectionHeader) Append(buffer []byte) []byte {

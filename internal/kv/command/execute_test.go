@@ -79,7 +79,7 @@ func (s *store) fillCollections(memberCount int) (members []string) {
 func (s *store) requireConsistentCollections() {
 	for key, record := range s.Records {
 		if header, _ := model.DecodeCollectionHeader(record.Value); record.Type.IsCollection() {
-			collection := transaction.Collection{Owner: []byte(key), Prefix: model.AppendElementPrefix(nil, []byte(key), header.Incarnation)}
+			collection := transaction.Collection{Owner: []byte(key), Prefix: model.AppendElementPrefix(nil, []byte(key), header.Incarnation), Type: record.Type}
 			require.True(s.t, s.IsComplete(collection, header.Checksum), "checksum of %q", key)
 			elements, expectedCount := s.ListElements(collection, transaction.Range{}), int(header.Length)
 			if record.Type == model.TypeSortedSet {

@@ -66,8 +66,9 @@ func (c *call) pushItem(key *transaction.Key, end listEnd, item []byte) {
 	key.SetLength(key.GetLength() + 1)
 }
 
-// dropItems removes count items, at most all, without reading them. It keeps an empty list, which the caller must refill or delete.
-func (c *call) dropItems(key *transaction.Key, end listEnd, count int64) (remainingCount int64) {
+// dropItems removes count items, at most all. It takes them in the list's order, or fewer in a run that does not count.
+// It keeps an empty list, which the caller must refill or delete.
+func (c *call) dropItems(key *transaction.Key, end listEnd, count int64, items []transaction.Element) (remainingCount int64) {
 	first, remainingCount := int64(0), key.GetLength()-count
 	if end == right {
 		first = remainingCount
@@ -77,7 +78,11 @@ func (c *call) dropItems(key *transaction.Key, end listEnd, count int64) (remain
 		return remainingCount
 	}
 	for index := range count {
-		key.DeleteElement(c.encodeIndex(key, first+index))
+		var value []byte
+		if index < int64(len(items)) {
+			value = items[index].Value
+		}
+		key.DeleteItem(c.encodeIndex(key, first+index), value)
 	}
 	if end == left {
 		key.SetHead(key.GetHead() + count)
@@ -91,9 +96,10 @@ func (c *call) popItems(key *transaction.Key, end listEnd, count int64) (items [
 		items = c.listItems(key, 0, count)
 	} else {
 		items = c.listItems(key, key.GetLength()-count, count)
+	}
+	if key.SetLength(c.dropItems(key, end, count, items)); end == right {
 		slices.Reverse(items)
 	}
-	key.SetLength(c.dropItems(key, end, count))
 	return items
 }
 
@@ -182,7 +188,10 @@ func runListSet(c *call) {
 	key := c.openKey(0, model.TypeList)
 	c.failUnless(exists(key), errNoSuchKey)
 	if index, isValid := c.getItemIndex(key); c.failUnless(isValid, errIndexRange) {
-		key.ReplaceElement(c.encodeIndex(key, index), c.arguments[2])
+		name := c.encodeIndex(key, index)
+		replaced, _ := key.GetElement(name)
+		key.DeleteItem(name, replaced)
+		key.InsertElement(name, c.arguments[2])
 		c.appendOK()
 	}
 }
@@ -199,8 +208,8 @@ func runListRange(c *call) { c.appendItems(c.listItems(c.openListRange())) }
 func runListTrim(c *call) {
 	key, first, count := c.openListRange()
 	if count > 0 {
-		key.SetLength(c.dropItems(key, left, first))
-		c.dropItems(key, right, key.GetLength()-count)
+		c.popItems(key, left, first)
+		c.popItems(key, right, key.GetLength()-count)
 	}
 	key.SetLength(count)
 	c.appendOK()
@@ -307,11 +316,11 @@ func (c *call) replaceItems(key *transaction.Key, items, replacement []transacti
 	for suffixCount < limit && bytes.Equal(items[len(items)-1-suffixCount].Value, replacement[len(replacement)-1-suffixCount].Value) {
 		suffixCount++
 	}
-	end, first, last := right, prefixCount, len(replacement)
+	end, first, last, dropped := right, prefixCount, len(replacement), items[prefixCount:]
 	if suffixCount > prefixCount {
-		end, first, last = left, 0, len(replacement)-suffixCount
+		end, first, last, dropped = left, 0, len(replacement)-suffixCount, items[:len(items)-suffixCount]
 	}
-	c.dropItems(key, end, int64(len(items)-max(prefixCount, suffixCount)))
+	c.dropItems(key, end, int64(len(dropped)), dropped)
 	if end == left {
 		key.SetHead(key.GetHead() - int64(last))
 	}
@@ -335,7 +344,7 @@ func closeListGaps(key *transaction.Key, items []transaction.Element) {
 	}
 	for index, item := range items {
 		if getHead(index) != head {
-			key.DeleteElement(item.Name)
+			key.DeleteItem(item.Name, item.Value)
 		}
 	}
 	for index, item := range items {

@@ -107,17 +107,20 @@ func (k *Key) GetElement(name []byte) (value []byte, isFound bool) {
 // relies on that knowledge for the header's checksum.
 func (k *Key) InsertElement(name, value []byte) {
 	if k.addChange(name, value, false) {
-		k.header.Checksum += model.HashElementName(name)
+		k.header.Checksum += model.HashElement(k.record.Type, name, value)
 	}
 }
 
-// ReplaceElement changes the value of an element that the caller knows to exist.
+// ReplaceElement changes the value of an element that the caller knows to exist. The key is no list.
 func (k *Key) ReplaceElement(name, value []byte) { k.addChange(name, value, false) }
 
-// DeleteElement removes an element that the caller knows to exist.
-func (k *Key) DeleteElement(name []byte) {
+// DeleteElement removes an element that the caller knows to exist. The key is no list.
+func (k *Key) DeleteElement(name []byte) { k.DeleteItem(name, nil) }
+
+// DeleteItem is DeleteElement for an item of a list, which has value.
+func (k *Key) DeleteItem(name, value []byte) {
 	if k.addChange(name, nil, true) {
-		k.header.Checksum -= model.HashElementName(name)
+		k.header.Checksum -= model.HashElement(k.record.Type, name, value)
 	}
 }
 
@@ -217,7 +220,7 @@ func (k *Key) AcceptLoss() (elements []Element, wasIncomplete bool) {
 	elements = k.listElements(Range{})
 	k.header.Checksum, k.header.LossMark, k.isChanged = 0, t.source.GetLossMark(), true
 	for _, element := range elements {
-		k.header.Checksum += model.HashElementName(element.Name)
+		k.header.Checksum += model.HashElement(k.record.Type, element.Name, element.Value)
 	}
 	return elements, true
 }

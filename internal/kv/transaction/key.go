@@ -40,7 +40,7 @@ func (k *Key) load() {
 func (k *Key) setHeader(header model.CollectionHeader) {
 	t, start := k.transaction, len(k.transaction.arena)
 	t.arena = model.AppendElementPrefix(t.arena, k.name, header.Incarnation)
-	k.header, k.collection = header, Collection{k.name, t.takeArena(start), header.Incarnation}
+	k.header, k.collection = header, Collection{k.name, t.takeArena(start), header.Incarnation, k.record.Type}
 }
 
 // replaceRecord abandons the elements of an earlier collection.

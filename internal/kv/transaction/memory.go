@@ -81,7 +81,7 @@ func (m *Memory) GetLossMark() uint64 { return m.LossMark }
 // IsComplete implements Source.
 func (m *Memory) IsComplete(collection Collection, checksum uint64) bool {
 	for _, element := range m.ListElements(collection, Range{}) {
-		checksum -= model.HashElementName(element.Name)
+		checksum -= model.HashElement(collection.Type, element.Name, element.Value)
 	}
 	return checksum == 0
 }

@@ -29,6 +29,7 @@ type Collection struct {
 	// Prefix is the result of model.AppendElementPrefix for Owner.
 	Owner, Prefix []byte
 	Incarnation   model.Decree
+	Type          model.ValueType
 }
 
 // Element is one record of a collection.

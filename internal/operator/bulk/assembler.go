@@ -73,7 +73,7 @@ func (a *assembler) addOperation(operation *model.Operation) error {
 }
 
 func (a *assembler) addElement(collection *openCollection, name, value []byte) {
-	collection.checksum += model.HashElementName(name)
+	collection.checksum += model.HashElement(collection.valueType, name, value)
 	var buffer [2][]byte
 	items := command.AppendLoadItems(buffer[:0], collection.valueType, name, value)
 	if len(items) > 0 && collection.size >= maxPartSize {
