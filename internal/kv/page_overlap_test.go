@@ -17,7 +17,7 @@ import (
 
 // testPartition is a Log whose entries commit at once. It compares each reply with that of reference.
 type testPartition struct {
-	t         *testing.T
+	t         testing.TB
 	cluster   *enginetest.Cluster
 	machine   Machine
 	manifest  *model.Manifest
@@ -69,7 +69,7 @@ func (p *testPartition) runTransaction(lines string, afterLoad func()) {
 }
 
 // newTestPartition has the list events, the sorted set queue and the set tags in a table, and an empty log.
-func newTestPartition(t *testing.T) *testPartition {
+func newTestPartition(t testing.TB) *testPartition {
 	var items, members strings.Builder
 	for index := range 2000 {
 		fmt.Fprintf(&items, " e%d", index)
@@ -84,12 +84,20 @@ func newTestPartition(t *testing.T) *testPartition {
 	for round := range 10 {
 		p.runTransaction("SADD tags"+strings.ReplaceAll(items.String(), "e", fmt.Sprint("tag", round, "-")), nil)
 	}
-	merge := node.Store.NewFlush(enginetest.Partition, p.manifest, p.entries, nil, p.cluster.AllocateID())
-	_, err := merge.Advance()
-	require.NoError(t, err)
+	p.flushLog()
+	return p
+}
+
+// flushLog replaces the checkpoint by one table with the log's entries.
+func (p *testPartition) flushLog() {
+	merge := p.cluster.Nodes[0].Store.NewFlush(enginetest.Partition, p.manifest, p.entries, nil, p.cluster.AllocateID())
+	for isDone := false; !isDone; {
+		var err error
+		isDone, err = merge.Advance()
+		require.NoError(p.t, err)
+	}
 	p.manifest, p.entries = &model.Manifest{Position: p.entries[len(p.entries)-1].Position(), Files: merge.GetResult().Output}, nil
 	p.machine.ResetIndex()
-	return p
 }
 
 func TestPopsOfOneTransactionShareALoad(t *testing.T) {

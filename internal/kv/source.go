@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 
@@ -52,6 +51,7 @@ func (s *source) findKeyVersion(key []byte) (version table.Version) {
 		version = logged.newest.getVersion(s.entries)
 	} else {
 		version = s.reads.findVersion(s.machine, key)
+		s.storedSize += s.reads.omittedSizes[string(key)]
 	}
 	if env.isExpiryUnsettled(s.wait, env.CommittedTime, version.ExpiresAt) {
 		s.unsettledExpiry = max(s.unsettledExpiry, version.ExpiresAt)
@@ -92,23 +92,8 @@ func (s *source) ListElements(collection transaction.Collection, selected transa
 	if !s.reads.listElements(s.machine, keys, s.machine.narrowRange(collection.Prefix, keys), older) {
 		return nil
 	}
-	merged := mergeElements(newer, older.elements, &selected)
+	merged := transaction.MergeElements(newer, older.elements, &selected)
 	s.machine.updateHint(collection.Prefix, keys, older.elements, merged, older.skippedCount)
-	return merged
-}
-
-// mergeElements takes two lists in the order of selected that share no name.
-func mergeElements(a, b []transaction.Element, selected *transaction.Range) []transaction.Element {
-	if len(a) == 0 {
-		return b
-	}
-	merged := make([]transaction.Element, 0, min(len(a)+len(b), selected.Limit))
-	for len(merged) < cap(merged) {
-		if len(a) == 0 || len(b) > 0 && (bytes.Compare(b[0].Name, a[0].Name) < 0) != selected.IsReversed {
-			a, b = b, a
-		}
-		merged, a = append(merged, a[0]), a[1:]
-	}
 	return merged
 }
 

@@ -37,6 +37,9 @@ type tableReads struct {
 	missedKeys  [][]byte
 	missedPages []*elementPage
 	checks      []*collectionCheck
+	// isValueUnused selects the keys whose string values a load omits, and omittedSizes has the sizes of those values.
+	isValueUnused map[string]bool
+	omittedSizes  map[string]int
 	// loadCount counts the loads of the request, for any checkpoint.
 	loadCount int
 }
@@ -57,6 +60,7 @@ type elementPage struct {
 func (r *tableReads) startRun(manifest *model.Manifest) {
 	if r.manifest != manifest {
 		r.manifest, r.versions, r.pages, r.collectionPages, r.nearby = manifest, nil, nil, nil, table.NearbyElements{}
+		r.omittedSizes = nil
 	}
 	r.missedKeys, r.missedPages, r.checks = nil, nil, nil
 }
@@ -204,6 +208,7 @@ func (r *tableReads) loadUpTo(m *Machine, maxSize int, done func(error)) {
 	store, partition, manifest := m.env.Tables.Store, m.partition, r.manifest
 	if r.versions == nil && len(r.missedKeys) > 0 {
 		r.versions = make(map[string]table.Version, len(r.missedKeys))
+		r.omittedSizes = make(map[string]int)
 	}
 	size := 0
 	m.env.Tables.ReadForClient(partition, manifest, maxSize > maxSmallLoadSize, func() error {
@@ -214,6 +219,9 @@ func (r *tableReads) loadUpTo(m *Machine, maxSize int, done func(error)) {
 			version, err := store.LookupWithElements(partition, manifest, r.missedKeys[0], &r.nearby)
 			if err != nil {
 				return err
+			}
+			if key := r.missedKeys[0]; version.Type == model.TypeString && r.isValueUnused[string(key)] {
+				r.omittedSizes[string(key)], version.Value = len(version.Value), nil
 			}
 			r.versions[string(r.missedKeys[0])], size = version, size+len(version.Value)+recordOverhead
 		}

@@ -80,7 +80,9 @@ func (m *Machine) evaluateTransaction(write *Write, wait ExpiryWait, result *Res
 	case reads.hasMisses() && reads.loadCount >= maxLoadCount:
 		return refuseTransaction(result, wire.StatusTryAgain, "the transaction's keys change faster than they can be read from the disk")
 	case reads.hasMisses():
-		reads.loadCount++
+		if reads.loadCount++; reads.isValueUnused == nil && run.request.Import == nil && run.request.Replay == nil {
+			reads.isValueUnused = command.FindUnusedValues(&run.request)
+		}
 		write.reads = new(*reads)
 		return OutcomeNeedsTables
 	case run.source.unsettledExpiry != 0:

@@ -24,6 +24,8 @@ const (
 	// DefaultScanCount is the COUNT of a scan without one.
 	DefaultScanCount = 10
 	maxScanCount     = 1000
+	// readsPerPatternByte makes the compilation of a pattern count toward the transaction's reads.
+	readsPerPatternByte = 8
 )
 
 func encodeHash(hash uint64) []byte { return binary.BigEndian.AppendUint32(nil, uint32(hash)) }
@@ -121,7 +123,9 @@ func (c *call) parseScanOptions(valueType model.ValueType) (pattern *Glob, count
 			index++
 			var err error
 			pattern, err = CompileGlob(c.arguments[index])
-			c.failUnless(err == nil, err)
+			if c.failUnless(err == nil, err) {
+				c.transaction.CountRead(readsPerPatternByte*len(c.arguments[index]), 0)
+			}
 		case IsKeyword(option, "NOVALUES") && valueType == model.TypeHash, IsKeyword(option, "NOSCORES") && valueType == model.TypeSortedSet:
 			hasValues = false
 		default:
@@ -140,7 +144,10 @@ func newScan(valueType model.ValueType) func(*call) {
 		pattern, count, hasValues := c.parseScanOptions(key.GetType())
 		elements, next := listPage(key, min(cursor, hashCount), count)
 		if pattern != nil {
-			elements = slices.DeleteFunc(elements, func(element transaction.Element) bool { return !pattern.MatchKey(getMember(element)) })
+			elements = slices.DeleteFunc(elements, func(element transaction.Element) bool {
+				c.transaction.CountRead(0, len(pattern.words)*len(element.Name))
+				return !pattern.MatchKey(getMember(element))
+			})
 		}
 		c.appendHeader(arrayPrefix, 2)
 		c.appendBulk(strconv.AppendUint(nil, next%hashCount, 10))

@@ -128,6 +128,10 @@ const (
 	maxCounterExponent = 16384
 	maxCounterTextSize = 5 << 10
 	counterDecimals    = 17
+	// A counter below 2^minStoredExponent is 0 in counterDecimals digits.
+	minStoredExponent = -64
+	// The conversion of a counter from or to text counts as a read for each bitsPerRead bits of its magnitude.
+	bitsPerRead = 8
 )
 
 func isInCounterRange(number *big.Float) bool {
@@ -137,6 +141,7 @@ func isInCounterRange(number *big.Float) bool {
 
 func (c *call) requireCounter(text []byte, errInvalid error) *big.Float {
 	if c.failUnless(len(text) < maxCounterTextSize, errInvalid) {
+		c.transaction.CountRead(len(text)*3/bitsPerRead, 0)
 		number, _, err := big.ParseFloat(string(text), 10, counterPrecision, big.ToNearestEven)
 		if c.failUnless(err == nil && isInCounterRange(number), errInvalid) {
 			return number
@@ -154,6 +159,10 @@ func (c *call) addFloat(stored []byte, isFound bool, increment *big.Float, errIn
 	if !c.failUnless(!number.IsInf() && !increment.IsInf() && isInCounterRange(number.Add(number, increment)), errNotFinite) {
 		return nil, false
 	}
+	if number.MantExp(nil) < minStoredExponent { // The conversion would compute thousands of digits.
+		number.SetInt64(0)
+	}
+	c.transaction.CountRead(max(number.MantExp(nil), 0)/bitsPerRead, 0)
 	sum = bytes.TrimSuffix(bytes.TrimRight(number.Append(nil, 'f', counterDecimals), "0"), []byte("."))
 	if string(sum) == "-0" {
 		sum = sum[1:]

@@ -97,6 +97,7 @@ func (c *call) storeSet(key *transaction.Key, elements []transaction.Element) {
 		return
 	}
 	key.CreateCollection(model.TypeSet)
+	c.transaction.CountRead(len(elements), 0) // An insertion takes longer than a read.
 	for _, element := range elements {
 		key.InsertElement(element.Name, nil)
 	}

@@ -171,6 +171,29 @@ func ListKeys(transaction *model.Transaction, keys [][]byte) (_ [][]byte, isWrit
 	return keys, isWrite, nil
 }
 
+// FindUnusedValues returns a map that is true for each key of transaction whose string value no command uses.
+func FindUnusedValues(transaction *model.Transaction) map[string]bool {
+	isUnused := make(map[string]bool)
+	for _, words := range transaction.Commands {
+		spec, err := FindSpec(words)
+		if err != nil {
+			continue
+		}
+		ignoresValues := slices.Contains([]string{"DEL", "UNLINK", "EXISTS", "TYPE", "TTL", "PTTL", NameVersion}, spec.Name)
+		for _, key := range spec.IterateKeys(words[1:]) {
+			if _, isKnown := isUnused[string(key)]; !isKnown || !ignoresValues {
+				isUnused[string(key)] = ignoresValues
+			}
+		}
+	}
+	for _, watch := range transaction.Watches {
+		if _, isKnown := isUnused[string(watch.Key)]; !isKnown {
+			isUnused[string(watch.Key)] = true
+		}
+	}
+	return isUnused
+}
+
 // NeedsSeed reports whether a command of transaction makes a random choice.
 func NeedsSeed(transaction *model.Transaction) bool {
 	return slices.ContainsFunc(transaction.Commands, func(words [][]byte) bool {

@@ -1,17 +1,12 @@
 package transaction
 
 import (
-	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
 // The methods of this file need a key whose type is a collection's. For any other, reads find nothing and writes do nothing.
-
-// changesPerRead makes a range count the run's changes that it examines, which bounds the time of many ranges.
-const changesPerRead = 8
 
 // change is the new state of one element.
 type change struct {
@@ -146,6 +141,8 @@ func (k *Key) addChange(name, value []byte, isDeleted bool) bool {
 	}
 	if index := k.findChange(name); index >= 0 {
 		k.changes[index].Value, k.changes[index].isDeleted = t.copyBytes(value), isDeleted
+	} else if t.changedKeySize += len(k.collection.Prefix) + len(name); t.changedKeySize > model.MaxTransactionEntrySize {
+		t.Fail(ErrWriteLimit)
 	} else {
 		k.changes = append(k.changes, change{Element{t.copyBytes(name), t.copyBytes(value)}, isDeleted})
 	}
@@ -166,41 +163,23 @@ func (k *Key) listElements(selected Range) (elements []Element) {
 	if remainingCount := model.MaxTransactionReadCount - t.readCount; selected.Limit <= 0 || selected.Limit > remainingCount {
 		selected.Limit = remainingCount + 1
 	}
+	changed, deletedCount := k.listChanges(&selected)
 	stored := selected
-	for _, change := range k.changes {
-		if selected.Contains(change.Name) {
-			stored.Limit++
-		}
-	}
+	stored.Limit += len(changed) + deletedCount
 	if !k.isNew() {
 		elements = t.source.ListElements(k.collection, stored)
 	}
 	if stored.Limit > selected.Limit {
-		elements = k.applyChanges(elements, &selected)
+		elements = k.applyChanges(elements, changed, &selected)
 	}
 	size := 0
 	for _, element := range elements {
 		size += len(element.Name) + len(element.Value)
 	}
-	if t.CountRead(len(elements)+len(k.changes)/changesPerRead, size); t.err != nil {
+	if t.CountRead(len(elements)+deletedCount/deletesPerRead, size); t.err != nil {
 		return nil
 	}
 	return elements
-}
-
-// applyChanges takes enough stored elements that selected.Limit of them remain, or all.
-func (k *Key) applyChanges(elements []Element, selected *Range) []Element {
-	elements = slices.DeleteFunc(elements, func(element Element) bool { return k.findChange(element.Name) >= 0 })
-	for _, change := range k.changes {
-		if !change.isDeleted && selected.Contains(change.Name) {
-			elements = append(elements, change.Element)
-		}
-	}
-	slices.SortFunc(elements, func(a, b Element) int { return bytes.Compare(a.Name, b.Name) })
-	if selected.IsReversed {
-		slices.Reverse(elements)
-	}
-	return elements[:min(len(elements), selected.Limit)]
 }
 
 // ReadUnchecked calls read, which may list the elements of an incomplete collection, and must not write.

@@ -3,6 +3,8 @@ package transaction
 import (
 	"fmt"
 
+	"github.com/tidwall/btree"
+
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
@@ -21,6 +23,8 @@ type Key struct {
 	// changes holds the last change of each element.
 	changes []change
 	byName  nameIndex
+	// sortedChanges maps the names of the first changes to their indexes. Each range extends it.
+	sortedChanges btree.Map[string, int]
 }
 
 func (k *Key) load() {
@@ -47,6 +51,7 @@ func (k *Key) setHeader(header model.CollectionHeader) {
 func (k *Key) replaceRecord(record Record) {
 	k.record, k.isLoaded, k.isChanged = record, true, true
 	k.header, k.changes, k.byName = model.CollectionHeader{}, k.changes[:0], nameIndex{}
+	k.sortedChanges.Clear()
 }
 
 // GetType returns model.TypeNone for an absent key.

@@ -98,7 +98,9 @@ type Transaction struct {
 	request             []byte
 	arena               []byte
 	readCount, readSize int
-	err                 error
+	// changedKeySize sums the table keys of the changed elements, so that a run ends as soon as its entry would be too large.
+	changedKeySize int
+	err            error
 }
 
 // maxRetainedSize and maxRetainedCount bound the buffers that Reset keeps.

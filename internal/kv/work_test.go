@@ -1,0 +1,82 @@
+package kv
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+func formatNumbers(format string, first, count int) string {
+	var text strings.Builder
+	for number := range count {
+		fmt.Fprintf(&text, format, first+number)
+	}
+	return text.String()
+}
+
+func TestCommandsLoadNoUnusedValue(t *testing.T) {
+	p, value := newTestPartition(t), strings.Repeat("v", 1_000_000)
+	for index := range 40 {
+		p.runTransaction(fmt.Sprint("SET k", index, " ", value), nil)
+	}
+	p.flushLog()
+	keys := formatNumbers(" k%d", 0, 40)
+	p.runTransaction("EXISTS"+keys+"\nGET k39\nDEL"+keys, func() {})
+}
+
+// BenchmarkLargestTransactions measures how long one run occupies the event loop. A lease lasts 400 ms.
+func BenchmarkLargestTransactions(b *testing.B) {
+	p := newTestPartition(b)
+	const setSize = model.MaxTransactionReadCount/2 - 1
+	for first := 0; first < setSize; first += 10_000 {
+		for _, format := range []string{"SADD a%s", "SADD b%s", "RPUSH list%s"} {
+			p.appendTransaction(fmt.Sprintf(format, formatNumbers(" "+strings.Fields(format)[1][:1]+"%d", first, min(10_000, setSize-first))))
+		}
+		p.appendTransaction("ZADD zset" + formatNumbers(" %[1]d m%[1]d", first, min(10_000, setSize-first)))
+	}
+	p.appendTransaction("SADD long" + formatNumbers(" %04000d", 0, 100))
+	for name, lines := range map[string]string{
+		"stored union":   "SUNIONSTORE c a b",
+		"stored copy":    "SUNIONSTORE c a",
+		"intersection":   "SINTER a b",
+		"removal":        "ZREMRANGEBYRANK zset 1 -1",
+		"list rewrites":  strings.Repeat(fmt.Sprintf("LINSERT list BEFORE l%d x\n", setSize/2), 2),
+		"patterns":       strings.Repeat("SSCAN a 0 MATCH "+strings.Repeat("a", 1000)+"\n", 1200),
+		"matches":        strings.Repeat("SSCAN long 0 COUNT 100 MATCH "+strings.Repeat("*0", 500)+"\n", 1200),
+		"small counters": strings.Repeat("INCRBYFLOAT f 1e-4900\n", 20_000),
+		"large counters": strings.Repeat("INCRBYFLOAT f 1e4900\n", 20_000),
+		"ranges":         "ZADD z" + formatNumbers(" %[1]d m%[1]d", 0, 10_000) + strings.Repeat("\nZRANGE z 0 0", 10_000),
+		"additions":      "SADD c" + formatNumbers(" %d", 0, 65_000),
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				p.machine.Evaluate(newTransactionWrite(lines), ExpiryWait{}, new(Result))
+			}
+		})
+	}
+}
+
+func newTransactionWrite(lines string) *Write {
+	var commands [][][]byte
+	for line := range strings.Lines(lines) {
+		commands = append(commands, bytes.Fields([]byte(line)))
+	}
+	write := new(Write)
+	write.SetRequest(&wire.Request{Operation: wire.OperationTransaction, Key: commands[0][1], Value: model.Append(nil, &model.Transaction{Commands: commands, Protocol: 2})})
+	return write
+}
+
+// appendTransaction takes a write that needs no table, and omits the reference.
+func (p *testPartition) appendTransaction(lines string) {
+	write := newTransactionWrite(lines)
+	for p.machine.Evaluate(write, ExpiryWait{}, new(Result)) == OutcomeNeedsTables {
+		p.cluster.RunCall(func(finish func()) { p.machine.LoadStoredValue(write, loadCallback(func(error) { finish() })) })
+	}
+	entry := write.Entry
+	entry.Key, entry.Value, entry.Decree = bytes.Clone(entry.Key), bytes.Clone(entry.Value), p.GetNextDecree()
+	p.entries = append(p.entries, entry)
+}
