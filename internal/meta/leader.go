@@ -226,6 +226,7 @@ func (l *Leader) completeAssignment(node model.NodeID, assignment *wire.Assignme
 	assignment.Health, assignment.FullNodes = l.nodes.GetHealthCheck(node), l.nodes.ListFullNodes()
 	assignment.Marks, assignment.Time = l.marks.TakeAssignment(node), l.clock.GetTimeAssignment(node)
 	assignment.IsMassRecovery = l.partitions.IsRecoveringMany()
+	assignment.DownNodes = l.nodes.ListDownNodes()
 	l.clock.NoteSentRenewal(node, assignment.Renewal)
 	l.commits.MarkUnconfirmed(assignment)
 }

@@ -1,6 +1,6 @@
 package model
 
-//msgp:vartuple Span KnownKey Evidence TableVerification
+//msgp:vartuple Span KnownKey Evidence TableVerification AwaitedCopy
 
 // Tail tells whether the end of a replica's log is known to be its true end.
 type Tail uint8
@@ -64,6 +64,15 @@ type Evidence struct {
 	IsUnprepared bool
 	// Tables is nil in the answer to a fence, and before TableVerificationVersion.
 	Tables *TableVerification
+	// Awaited lists, in order, the running nodes that keep a server from deleting LostBlocks. It needs AwaitedCopyVersion.
+	Awaited []AwaitedCopy
+}
+
+// AwaitedCopy is a node that has not shown that it lacks the keys of a lost block, or a server that has failed to store them.
+type AwaitedCopy struct {
+	Node NodeID
+	// Cause completes a sentence that starts with the node's name.
+	Cause string
 }
 
 // TableVerification is a copy's progress in reading its tables from the device. Once the two sizes are equal, its evidence

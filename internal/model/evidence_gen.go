@@ -7,10 +7,67 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z AwaitedCopy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Node))
+	o = msgp.AppendString(o, z.Cause)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AwaitedCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+			z.Node = NodeID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Cause, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cause")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z AwaitedCopy) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Cause)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Evidence) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o, err = z.Member.MarshalMsg(o)
@@ -67,6 +124,13 @@ func (z *Evidence) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendInt64(o, z.Tables.TotalBytes)
 		o = msgp.AppendInt64(o, z.Tables.VerifiedBytes)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Awaited)))
+	for za0004 := range z.Awaited {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, uint32(z.Awaited[za0004].Node))
+		o = msgp.AppendString(o, z.Awaited[za0004].Cause)
 	}
 	return
 }
@@ -316,6 +380,57 @@ func (z *Evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Awaited")
+			return
+		}
+		if cap(z.Awaited) >= int(zb0012) {
+			z.Awaited = (z.Awaited)[:zb0012]
+		} else {
+			z.Awaited = make([]AwaitedCopy, zb0012)
+		}
+		for za0004 := range z.Awaited {
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Awaited", za0004)
+				return
+			}
+			for zb0013 > 0 {
+				{
+					var zb0014 uint32
+					zb0014, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Awaited", za0004, "Node")
+						return
+					}
+					z.Awaited[za0004].Node = NodeID(zb0014)
+				}
+				if zb0013--; zb0013 == 0 {
+					break
+				}
+				z.Awaited[za0004].Cause, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Awaited", za0004, "Cause")
+					return
+				}
+				if zb0013--; zb0013 == 0 {
+					break
+				}
+				for ; zb0013 > 0; zb0013-- {
+					bts, err = SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -347,6 +462,10 @@ func (z *Evidence) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.Int64Size + msgp.Int64Size
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Awaited {
+		s += 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Awaited[za0004].Cause)
 	}
 	return
 }

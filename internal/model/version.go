@@ -83,6 +83,10 @@ const (
 	SlowThresholdVersion ClusterVersion = 5
 	// HolderPingVersion permits MarkHolder.IsPinged, and with it wire.HolderPing.
 	HolderPingVersion ClusterVersion = 5
+	// AwaitedCopyVersion permits Evidence.Awaited and wire.Assignment.DownNodes.
+	AwaitedCopyVersion ClusterVersion = 5
+	// DonationCandidateVersion permits wire.EntryRequest.ID, and with it the other fields of a salvage's requests and replies.
+	DonationCandidateVersion ClusterVersion = 5
 )
 
 // Gates of released versions, which remain because they decide how stored data is read.

@@ -142,7 +142,7 @@ func (n *Node) handleAssignment(assignment *wire.Assignment) {
 		for _, record := range assignment.Records {
 			n.applyRecordLazily(record)
 		}
-		n.env.FullNodes = assignment.FullNodes
+		n.env.FullNodes, n.env.DownNodes = assignment.FullNodes, assignment.DownNodes
 		previous := n.budget.assigned
 		n.marks.ApplyHolders(assignment.Marks.Holders)
 		n.heldMarks.ApplyAssignment(&assignment.Marks)

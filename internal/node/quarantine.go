@@ -42,11 +42,13 @@ type quarantineState struct {
 	purged      []string
 	checkpoints map[model.PartitionID][]keptCheckpoint
 	notices     noticeState
+	donations   map[model.PartitionID]*donationCache
 }
 
 func (n *Node) loadQuarantine() (err error) {
 	state := &n.quarantine
 	state.checkpoints, state.logged = make(map[model.PartitionID][]keptCheckpoint), make(map[string]bool)
+	state.donations = make(map[model.PartitionID]*donationCache)
 	if state.storedAtStart, err = quarantine.List(n.options.FS); err != nil {
 		return err
 	}

@@ -87,6 +87,8 @@ type Assignment struct {
 	Lineage *model.LineageUpdate
 	// IsUnconfirmed is set while too few nodes hold the entry at Revision. It needs model.ConfirmedLogVersion.
 	IsUnconfirmed bool
+	// DownNodes, which is sorted, lists the nodes that have a copy and count as down. It needs model.AwaitedCopyVersion.
+	DownNodes []model.NodeID
 }
 
 // FenceItem fences one partition at Ballot. Ballot 0 only asks for evidence.

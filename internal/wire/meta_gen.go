@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Assignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
@@ -100,6 +100,14 @@ func (z *Assignment) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsUnconfirmed)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DownNodes)))
+	for za0004 := range z.DownNodes {
+		o, err = z.DownNodes[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DownNodes", za0004)
+			return
+		}
+	}
 	return
 }
 
@@ -347,6 +355,27 @@ func (z *Assignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DownNodes")
+			return
+		}
+		if cap(z.DownNodes) >= int(zb0005) {
+			z.DownNodes = (z.DownNodes)[:zb0005]
+		} else {
+			z.DownNodes = make([]model.NodeID, zb0005)
+		}
+		for za0004 := range z.DownNodes {
+			bts, err = z.DownNodes[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DownNodes", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -395,7 +424,10 @@ func (z *Assignment) Msgsize() (s int) {
 	} else {
 		s += z.Lineage.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0004 := range z.DownNodes {
+		s += z.DownNodes[za0004].Msgsize()
+	}
 	return
 }
 

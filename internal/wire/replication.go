@@ -61,6 +61,10 @@ type EntryRequest struct {
 	Epoch     model.Epoch
 	After     model.Decree
 	Through   model.Decree
+	// ID is nonzero in a salvage, from model.DonationCandidateVersion on. Candidate then selects one of the donor's checkpoints
+	// that reach Through, oldest first.
+	ID        uint64
+	Candidate int
 }
 
 // EntryReply donates intact entries, or the checkpoint that replaced them. The receiver verifies both.
@@ -72,6 +76,12 @@ type EntryReply struct {
 	// Last is the end of the donor's log, and Committed is its settled decree. They prove entries whose seals were pruned.
 	Last      model.Position
 	Committed model.Decree
+	// ID repeats the request's. The fields below are zero unless it is nonzero.
+	ID uint64
+	// HasLaterCandidate is set if the request's Candidate is not the last.
+	HasLaterCandidate bool
+	// Damaged lists, in order, the decrees of the Entries that have lost their values.
+	Damaged []model.Decree
 }
 
 // Replication batches the messages of all partitions from one node to another.

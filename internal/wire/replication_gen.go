@@ -218,8 +218,8 @@ func (z *Ack) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntryReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -256,6 +256,16 @@ func (z *EntryReply) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Committed")
 		return
+	}
+	o = msgp.AppendUint64(o, z.ID)
+	o = msgp.AppendBool(o, z.HasLaterCandidate)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Damaged)))
+	for za0002 := range z.Damaged {
+		o, err = z.Damaged[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Damaged", za0002)
+			return
+		}
 	}
 	return
 }
@@ -341,6 +351,43 @@ func (z *EntryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasLaterCandidate, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasLaterCandidate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Damaged")
+			return
+		}
+		if cap(z.Damaged) >= int(zb0003) {
+			z.Damaged = (z.Damaged)[:zb0003]
+		} else {
+			z.Damaged = make([]model.Decree, zb0003)
+		}
+		for za0002 := range z.Damaged {
+			bts, err = z.Damaged[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Damaged", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -364,15 +411,18 @@ func (z *EntryReply) Msgsize() (s int) {
 	} else {
 		s += z.Checkpoint.Msgsize()
 	}
-	s += z.Last.Msgsize() + z.Committed.Msgsize()
+	s += z.Last.Msgsize() + z.Committed.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Damaged {
+		s += z.Damaged[za0002].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *EntryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -393,6 +443,8 @@ func (z *EntryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Through")
 		return
 	}
+	o = msgp.AppendUint64(o, z.ID)
+	o = msgp.AppendInt(o, z.Candidate)
 	return
 }
 
@@ -437,6 +489,22 @@ func (z *EntryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Candidate, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Candidate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -451,7 +519,7 @@ func (z *EntryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EntryRequest) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize() + z.Epoch.Msgsize() + z.After.Msgsize() + z.Through.Msgsize()
+	s = 1 + z.Partition.Msgsize() + z.Epoch.Msgsize() + z.After.Msgsize() + z.Through.Msgsize() + msgp.Uint64Size + msgp.IntSize
 	return
 }
 

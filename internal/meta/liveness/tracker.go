@@ -33,6 +33,7 @@ type Tracker struct {
 	expiredTimeouts []expiredTimeout
 	observer        Observer
 	fullNodes       fullNodeList
+	downNodes       downNodeList
 	sessions        []*Session
 	// connections holds each node's newest connection, whether or not its run is registered.
 	connections map[string]uint64

@@ -51,6 +51,8 @@ type Applier struct {
 	pages   []model.KeySetPage
 	// suppliedAt is when the primary last had no pending install, or a source for its tables. It is 0 before the first tick.
 	suppliedAt time.Duration
+	// retryAt is the earliest start of the next last attempt.
+	retryAt time.Duration
 }
 
 // NewApplier returns the applier of the replica of approvals, which has just become the primary.
@@ -117,6 +119,8 @@ func (a *Applier) advancePhase() bool {
 		if !a.installer.HasPending() || a.suppliedAt != 0 && a.env.Now() >= a.suppliedAt+a.env.IsolationTimeout {
 			a.checkpoints.StartFlush(a.replica.GetManifest())
 		}
+	case a.phase == phaseIdle && a.env.Now() < a.retryAt:
+		return false
 	case a.phase == phaseIdle:
 		a.phase = phaseRepairing
 		a.env.Tables.RetryLostBlocks(a.partition, a.replica.GetManifest(), func() {

@@ -60,6 +60,7 @@ func (a *Applier) advanceArchiveCheck(approved []model.LostBlock) {
 	case check.mustRepeat:
 		a.phase = phaseIdle
 		a.checkpoints.StartBackoff()
+	case a.postponeDeletion():
 	case (check.hasFailed || !check.isRepairDone) && a.replica.GetRecord().AwaitsArchive && a.env.Identity.Definition.HasArchive(a.replica.GetRecord()):
 		a.phase = phaseIdle
 		a.env.ReportError(a.partition, fmt.Errorf("the approval of %d lost blocks ends without a deletion, because the archive did not answer", len(approved)))

@@ -3,6 +3,7 @@
 package component
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/kv"
@@ -31,10 +32,25 @@ type Shared struct {
 	IsolationTimeout time.Duration
 	// FullNodes is the newest wire.Assignment.FullNodes.
 	FullNodes []model.NodeID
+	// DownNodes is the newest wire.Assignment.DownNodes.
+	DownNodes []model.NodeID
 	// MemoryTableSize is the part of the setting memory_table_size for which the node has memory.
 	MemoryTableSize int64
 	// RestoreFlushSize is the size of entries from the archive at which an assembler writes a table.
 	RestoreFlushSize int64
+}
+
+// IsRunning reports whether the copy of record on node counts as running. Before model.AwaitedCopyVersion, only a role or
+// a reply to a repair shows that.
+func (s *Shared) IsRunning(record *model.Record, node model.NodeID) bool {
+	holder := record.FindCopy(node)
+	if node == s.Node || holder == nil {
+		return node == s.Node
+	}
+	if s.Identity.Definition.HasVersion(model.AwaitedCopyVersion) {
+		return !slices.Contains(s.DownNodes, node)
+	}
+	return holder.Role != model.RoleNone || s.Tables.HasRepliedRecently(node)
 }
 
 // RetryInterval is how long a replica waits for an answer before it repeats a message.

@@ -151,7 +151,7 @@ func (r *Replica) commitSeal() {
 // HandleEntryReply takes a node's donation.
 func (r *Replica) HandleEntryReply(from model.NodeID, reply *wire.EntryReply) {
 	if reply.Epoch == salvageEpoch && r.primary != nil {
-		r.primary.salvager.AcceptDonation(from, reply.Checkpoint, reply.Entries)
+		r.primary.salvager.AcceptDonation(from, reply)
 	}
 	if r.grant.Role == model.RoleRetired && reply.Epoch == r.grant.Since {
 		r.compareHistory(reply)

@@ -11,6 +11,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/node/salvage"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // owner is a Replica as its components see it. It keeps their callbacks out of the API of Replica.
@@ -115,8 +116,9 @@ func (o owner) AdvanceRepair() bool {
 func (o owner) ListDonors() []model.NodeID      { return o.listDonors() }
 func (o owner) NewArchiveDonor() *archive.Donor { return o.newArchiveDonor() }
 
-func (o owner) RequestSalvageEntries(donor model.NodeID, after, through model.Decree) {
-	o.requestEntries(donor, salvageEpoch, after, through)
+func (o owner) RequestSalvageEntries(donor model.NodeID, request wire.EntryRequest) {
+	request.Partition, request.Epoch = o.partition, salvageEpoch
+	o.sendEntryRequest(donor, request)
 }
 
 // approval.Replica

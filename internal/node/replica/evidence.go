@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/approval"
+	"github.com/pinecrest-freight/salvor/internal/node/salvage"
 )
 
 // maxEvidenceKeys bounds the keys that one replica contributes to a loss report.
@@ -54,6 +56,13 @@ func (r *Replica) GetEvidence(epoch model.Epoch, member model.Member) model.Evid
 		}
 	}
 	evidence.IsUnprepared = r.prepared < min(evidence.GetPrepared().Decree, log.getIntactEnd())
+	if len(evidence.LostBlocks) > 0 && r.grant.Role.IsServer() && r.env.Identity.Definition.HasVersion(model.AwaitedCopyVersion) {
+		var salvager *salvage.Salvager
+		if r.primary != nil {
+			salvager = &r.primary.salvager
+		}
+		evidence.Awaited = approval.ListAwaitedCopies(&r.env.Shared, owner{r}, salvager)
+	}
 	return evidence
 }
 

@@ -25,7 +25,8 @@ type Host interface {
 	IsLogOutOfSpace() bool
 	// Quarantine keeps the data that the truncation record at lsn removed.
 	Quarantine(lsn wal.LSN, data *model.Quarantined)
-	// ReadQuarantine calls done with the partition's readable items, oldest first.
+	// ReadQuarantine calls done with the partition's items, oldest first, without those that are damaged. After any
+	// other error it does not call done, since no answer would be evidence. The caller must not change the items.
 	ReadQuarantine(partition model.PartitionID, done func([]*model.Quarantined))
 	// ReleaseQuarantine removes the item of the truncation record at lsn, and alarm. After false, the caller tries again.
 	ReleaseQuarantine(lsn wal.LSN, truncation *model.Truncation, alarm string) bool

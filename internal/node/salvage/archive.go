@@ -44,6 +44,8 @@ func (s *Salvager) IsReadingRestoreSource() bool {
 func (s *Salvager) noteFailure(attempt salvageAttempt) {
 	if attempt.donor == model.ArchiveNode {
 		s.approvals.NoteArchiveFailure()
+	} else {
+		s.recordFailure(attempt.donor, "has not answered the primary's request for older data with the lost keys")
 	}
 }
 

@@ -1,8 +1,10 @@
 package salvage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -19,11 +21,13 @@ type salvageAttempt struct {
 	through model.Decree
 	// usesSource selects the source of a restore, instead of the cluster's own archive.
 	usesSource bool
+	// candidate is wire.EntryRequest.Candidate.
+	candidate int
 }
 
-// getTimeout returns how long the attempt waits for an answer of its donor.
-func (a salvageAttempt) getTimeout() time.Duration {
-	if a.donor == model.ArchiveNode {
+// getTimeout returns how long the running attempt waits for an answer of its donor.
+func (s *Salvager) getTimeout() time.Duration {
+	if donor := s.attempts[0].donor; donor == model.ArchiveNode || slices.Contains(s.slowDonors, donor) && s.env.IsRunning(s.replica.GetRecord(), donor) {
 		return ArchiveTimeout
 	}
 	return donorTimeout
@@ -34,17 +38,25 @@ func (s *Salvager) startAttempt() {
 	s.end, s.archive = model.Position{}, s.replica.NewArchiveDonor()
 	if len(s.attempts) > 0 && len(s.source.Ranges) > 0 && s.maySalvage() {
 		s.askDonor()
-	} else {
-		s.phase, s.attempts, s.deadline = phaseIdle, nil, s.env.Now()+s.interval
+		return
 	}
+	if len(s.attempts) == 0 {
+		s.dropEarlierFailures()
+	}
+	s.phase, s.attempts, s.roundEnd, s.deadline = phaseIdle, nil, s.env.Now(), s.env.Now()+s.interval
 }
 
 func (s *Salvager) askDonor() {
 	attempt, donor := s.attempts[0], s.archive
-	s.phase, s.deadline = phaseAsking, s.env.Now()+attempt.getTimeout()
+	s.phase, s.deadline = phaseAsking, s.env.Now()+s.getTimeout()
 	switch {
 	case attempt.donor != model.ArchiveNode:
-		s.replica.RequestSalvageEntries(attempt.donor, s.end.Decree, attempt.through)
+		if s.env.Identity.Definition.HasVersion(model.DonationCandidateVersion) {
+			s.requestID = cmp.Or(s.requestID, uint64(s.env.GetWallTime())) + 1 // An earlier role has used lower ones.
+		}
+		s.replica.RequestSalvageEntries(attempt.donor, wire.EntryRequest{
+			After: s.end.Decree, Through: attempt.through, ID: s.requestID, Candidate: attempt.candidate,
+		})
 	case donor == nil:
 		s.endAttempt()
 	default:
@@ -61,7 +73,7 @@ func (s *Salvager) askDonor() {
 			} else if !archive.IsDamage(err) {
 				s.noteFailure(attempt)
 			}
-			s.AcceptDonation(model.ArchiveNode, reply.Checkpoint, reply.Entries)
+			s.AcceptDonation(model.ArchiveNode, reply)
 		})
 	}
 }
@@ -72,42 +84,105 @@ func (s *Salvager) endAttempt() {
 	s.startAttempt()
 }
 
-// AcceptDonation extends the source. Its entries prove themselves by reaching the position of a lost block.
-func (s *Salvager) AcceptDonation(donor model.NodeID, checkpoint *model.Manifest, entries []model.Entry) {
-	if s.phase != phaseAsking || s.attempts[0].donor != donor {
+// AcceptDonation extends the source. It proves itself by a position that the primary's checkpoint names too.
+func (s *Salvager) AcceptDonation(donor model.NodeID, reply *wire.EntryReply) {
+	if s.phase != phaseAsking || s.attempts[0].donor != donor || donor != model.ArchiveNode && s.isForEarlierRequest(reply) {
+		s.noteLateReply(donor)
 		return
 	}
-	source, previous := &s.source, s.end.Decree
-	if checkpoint != nil && checkpoint.Position.Decree > previous && s.replica.GetRecord().IsValid(checkpoint.Position, checkpoint.Position.Decree) &&
-		!s.replica.GetRecord().HasLostWrite(checkpoint) {
-		source.Base, source.Entries, s.end = checkpoint, nil, checkpoint.Position
+	if next := s.attempts[0]; reply.HasLaterCandidate {
+		next.candidate++
+		s.insertAttempt(next)
 	}
-	for _, entry := range entries {
-		if !component.IsChained(s.partition, s.end, &entry) {
+	source, previous, record := &s.source, s.end.Decree, s.replica.GetRecord()
+	if checkpoint := reply.Checkpoint; checkpoint != nil && checkpoint.Position.Decree > previous && !record.IsVoid(checkpoint.Position) &&
+		!record.HasLostWrite(checkpoint) && !s.hasForeignApproval(checkpoint) {
+		*source, s.end = engine.SalvageRequest{Base: checkpoint, Ranges: source.Ranges}, checkpoint.Position
+	}
+	for _, entry := range reply.Entries {
+		_, isDamaged := slices.BinarySearch(reply.Damaged, entry.Decree)
+		// The donor verified the digest of a damaged entry when it stored it.
+		isChained := isDamaged && entry.PreviousDecree() == s.end.Decree || component.IsChained(s.partition, s.end, &entry)
+		if !isChained || entry.Kind == model.EntryLost && s.isForeignLoss(model.DecreeRange{First: entry.Decree, Last: entry.Decree}) {
 			continue
 		}
-		if model.ContainsDecree(s.replica.GetRecord().LostEntries, entry.Decree) {
-			entry = entry.ToLost(s.partition, s.end.Digest)
+		if model.ContainsDecree(record.LostEntries, entry.Decree) {
+			entry, isDamaged = entry.ToLost(s.partition, s.end.Digest), false
 		}
-		s.end = entry.Position()
-		source.AddEntry(entry)
+		if s.end = entry.Position(); isDamaged {
+			source.AddDamagedEntry(entry)
+		} else {
+			source.AddEntry(entry)
+		}
 	}
 	if last := s.end.Decree; last > previous && last < s.attempts[0].through {
 		s.askDonor()
-		return
+	} else {
+		s.fetchInputs()
 	}
-	inputs := s.env.Tables.ListSalvageInputs(s.partition, s.newRequest())
+}
+
+// isForEarlierRequest reports whether a node's reply answers a request that has timed out. Without an ID, only its content shows that.
+func (s *Salvager) isForEarlierRequest(reply *wire.EntryReply) bool {
+	return reply.ID != s.requestID || reply.Checkpoint != nil && reply.Checkpoint.Position.Decree <= s.end.Decree ||
+		len(reply.Entries) > 0 && reply.Entries[0].PreviousDecree() != s.end.Decree
+}
+
+// An approval changes data and no digest. So another branch's copy can have the partition's positions, and lack its keys.
+
+// hasForeignApproval reports whether checkpoint omits a block or an entry whose loss the partition has not approved.
+func (s *Salvager) hasForeignApproval(checkpoint *model.Manifest) bool {
+	return slices.ContainsFunc(checkpoint.LostEntries, s.isForeignLoss) ||
+		slices.ContainsFunc(s.replica.GetManifest().ListMissedApprovals(checkpoint), func(block model.LostBlock) bool {
+			return !s.replica.GetRecord().IsAccepted(block)
+		})
+}
+
+// isForeignLoss reports whether the partition has the writes of some of decrees, which a donor omits as lost.
+func (s *Salvager) isForeignLoss(decrees model.DecreeRange) bool {
+	containsDecrees := func(lost model.DecreeRange) bool { return lost.First <= decrees.First && decrees.Last <= lost.Last }
+	// A restored record lists no lost entry of its source, and the restore has omitted the same writes.
+	return !s.attempts[0].usesSource && !slices.ContainsFunc(s.replica.GetRecord().LostEntries, containsDecrees) &&
+		!slices.ContainsFunc(s.replica.GetManifest().LostEntries, containsDecrees)
+}
+
+// fetchInputs copies the donor's tables that have keys of lost blocks, or ends the attempt if it can supply none.
+func (s *Salvager) fetchInputs() {
+	request, attempt := s.newRequest(), s.attempts[0]
+	if proving := request.FindProvingDecree(attempt.through); proving != 0 {
+		s.insertAttempt(salvageAttempt{donor: attempt.donor, through: proving, usesSource: attempt.usesSource})
+	}
+	inputs := s.env.Tables.ListSalvageInputs(s.partition, request)
 	if inputs == nil {
 		s.endAttempt()
 		return
 	}
-	s.phase, s.deadline = phaseFetching, s.env.Now()+s.attempts[0].getTimeout()
+	if !s.env.Tables.HasSpaceForSalvage(s.partition, request, inputs) {
+		s.failAttempt("lacks the disk space to salvage the lost keys from " + s.env.Identity.Definition.GetCopyName(attempt.donor))
+		return
+	}
+	s.phase, s.deadline, s.fetchedAt = phaseFetching, s.env.Now()+s.getTimeout(), s.env.Now()
 	s.inputs = inputs
-	s.cancelFetch = s.env.FetchTables(s.partition, inputs, donor, transfer.CatchUp, func(succeeded bool) {
+	s.cancelFetch = s.env.FetchTables(s.partition, inputs, attempt.donor, transfer.CatchUp, func(succeeded bool) {
 		if succeeded {
 			s.repairBeforeSalvage()
+		} else {
+			s.failAttempt("cannot store the older tables of " + s.env.Identity.Definition.GetCopyName(attempt.donor))
 		}
 	})
+}
+
+// insertAttempt makes next follow the running attempt, unless it is queued.
+func (s *Salvager) insertAttempt(next salvageAttempt) {
+	if !slices.Contains(s.attempts, next) {
+		s.attempts = slices.Insert(s.attempts, 1, next)
+	}
+}
+
+// failAttempt ends the attempt after a failure of the primary.
+func (s *Salvager) failAttempt(cause string) {
+	s.recordFailure(s.env.Node, cause)
+	s.endAttempt()
 }
 
 func (s *Salvager) repairBeforeSalvage() {
@@ -140,6 +215,9 @@ func (s *Salvager) WriteTables() {
 		}
 		if s.checkpoints.ReleaseFlush(); err != nil {
 			s.env.ReportError(s.partition, fmt.Errorf("salvage a lost block: %w", err))
+			if !errors.Is(err, table.ErrDamaged) {
+				s.recordFailure(s.env.Node, "cannot write the salvaged keys: "+err.Error())
+			}
 		} else if salvaged != request.Target && s.replica.GetManifest() == request.Target && s.maySalvage() {
 			s.recordSalvagedBlocks(salvaged)
 			s.checkpoints.StartFlush(salvaged)

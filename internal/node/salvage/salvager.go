@@ -12,13 +12,18 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/node/deletion"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 const (
-	// donorTimeout is how long a salvage waits for a node that does not answer, and ArchiveTimeout for the archive.
+	// donorTimeout is how long a salvage waits for a node that does not answer, and ArchiveTimeout for the archive or a slow node.
 	donorTimeout, ArchiveTimeout = 2 * time.Second, 30 * time.Second
 	// The pause after a round of all donors doubles from minSalvageInterval to maxSalvageInterval.
 	minSalvageInterval, maxSalvageInterval = time.Second, 5 * time.Minute
+	// maxFailureInterval bounds that pause while a running node has failed in the last round.
+	maxFailureInterval = 10 * time.Second
+	// fetchStallTimeout is how long a donor that has a table may send no block of it.
+	fetchStallTimeout = 30 * time.Second
 )
 
 // salvagePhase is the progress of the first attempt. The phases follow in order, and endAttempt ends each.
@@ -42,8 +47,8 @@ type Primary interface {
 	component.View
 	// ListDonors returns the other copies, in the order in which to ask them.
 	ListDonors() []model.NodeID
-	// RequestSalvageEntries asks donor for its oldest copy of the decrees after after, up to through. AcceptDonation takes the reply.
-	RequestSalvageEntries(donor model.NodeID, after, through model.Decree)
+	// RequestSalvageEntries sends request, which lacks its Partition and Epoch, to donor. AcceptDonation takes the reply.
+	RequestSalvageEntries(donor model.NodeID, request wire.EntryRequest)
 	// NewArchiveDonor returns nil if the partition has no archive.
 	NewArchiveDonor() *archive.Donor
 }
@@ -77,6 +82,19 @@ type Salvager struct {
 	archive     *archive.Donor
 	inputs      *model.Manifest
 	cancelFetch func()
+	// unfetchedSize is what that fetch has lacked since fetchedAt.
+	unfetchedSize int64
+	fetchedAt     time.Duration
+	// requestID is that of the last request to a node, or 0 before model.DonationCandidateVersion.
+	requestID uint64
+	// failures lists, by node, the failures since the start of the last finished round.
+	failures []failure
+	// roundCount counts the calls of StartRound, and roundEnd is when the last round has ended.
+	roundCount int
+	roundEnd   time.Duration
+	// slowDonors lists the nodes that have answered after a timeout. hasLateReply is set if one has since the start of the round.
+	slowDonors   []model.NodeID
+	hasLateReply bool
 	// deadline ends the wait for the donor or, in phaseIdle, the pause of length interval.
 	deadline, interval time.Duration
 	// probe, which may be nil, tests the store of the running attempt. It is due at probeAt.
@@ -134,14 +152,17 @@ func (s *Salvager) maySalvage() bool {
 func (s *Salvager) Tick(now time.Duration) {
 	switch {
 	case s.phase == phaseIdle:
-		if count := s.env.Tables.CountLostBlocks(s.partition, s.replica.GetManifest()); count > 0 && (now >= s.deadline || count != s.blockCount || s.replica.GetRecord().Epoch != s.epoch) {
+		if count := s.env.Tables.CountLostBlocks(s.partition, s.replica.GetManifest()); count > 0 && (now >= s.deadline || count != s.blockCount || s.replica.GetRecord().Epoch != s.epoch || s.isRetryDue(now)) {
 			s.StartRound()
 		} else if count == 0 {
-			s.deadline, s.interval = 0, 0
+			s.deadline, s.interval, s.failures, s.slowDonors = 0, 0, nil, nil
 		}
-	case s.phase == phaseFetching && s.env.Tables.HasSource(s.partition, s.inputs):
-		s.deadline = now + s.attempts[0].getTimeout()
+	case s.phase == phaseFetching && s.env.Tables.HasSource(s.partition, s.inputs) && !s.isFetchStalled(now):
+		s.deadline = now + s.getTimeout()
 	case s.phase <= phaseFetching && now >= s.deadline:
+		if s.phase == phaseFetching && s.omitAbsentFiles() {
+			return
+		}
 		silent := s.attempts[0]
 		for _, attempt := range s.attempts {
 			if attempt.donor == silent.donor {
@@ -159,10 +180,12 @@ func (s *Salvager) Tick(now time.Duration) {
 func (s *Salvager) StartRound() {
 	s.epoch, s.blockCount = s.replica.GetRecord().Epoch, s.env.Tables.CountLostBlocks(s.partition, s.replica.GetManifest())
 	s.interval = min(max(2*s.interval, minSalvageInterval), maxSalvageInterval)
+	s.roundCount, s.hasLateReply = s.roundCount+1, false
 	gaps := s.env.Tables.ListLostRanges(s.partition, s.replica.GetManifest())
 	addAttempts := func(donor model.NodeID, usesSource bool) {
 		for _, gap := range gaps {
-			if attempt := (salvageAttempt{donor, gap.Through.Decree, usesSource}); attempt.through != 0 && !slices.Contains(s.attempts, attempt) {
+			attempt := salvageAttempt{donor: donor, through: gap.Through.Decree, usesSource: usesSource}
+			if attempt.through != 0 && !slices.Contains(s.attempts, attempt) {
 				s.attempts = append(s.attempts, attempt)
 			}
 		}

@@ -63,6 +63,8 @@ type build struct {
 	joinsGaps    bool
 	// unrepairable is as in SalvageRequest.
 	unrepairable []model.LostBlock
+	// remainingGapCount counts the results of newRemainingGaps.
+	remainingGapCount int64
 	// deletedBlocks holds the blocks of request.Missed that are applied, and lostKeySize the encoded size of their gaps.
 	deletedBlocks []model.LostBlock
 	lostKeySize   int

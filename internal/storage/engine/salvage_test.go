@@ -146,7 +146,7 @@ func TestSecondSalvageDoesNotRestoreAKeyThatTheFirstFoundDeleted(t *testing.T) {
 	target, _ = merge.GetResult().Apply(target)
 	require.Len(t, target.Files, 1)
 	require.NotEmpty(t, loseBlocks(n, target, 0))
-	n.RequireContent(n.SalvageManifest(target, n.BuildRuns(entries[:3]), nil), enginetest.ComputeContent(entries))
+	n.RequireContent(n.SalvageManifest(target, n.BuildRuns(entries[:3]), entries[3:]), enginetest.ComputeContent(entries))
 }
 
 // The holder returns before the periodic retry. The older copy has only the writes of block 0, so a gap of block 12 would stay lost.

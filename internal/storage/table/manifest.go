@@ -102,10 +102,14 @@ func LoseRanges(manifest *model.Manifest, accepted []model.LostBlock, id model.F
 // FillGap returns a copy of manifest in which files, which hold every live key of gaps, replace those. gaps are
 // consecutive layers. The result has one accepted gap for each of their joined ranges that overlaps the span of the older layers.
 // That gap is the only record of its deletes: a merge of older layers covers their whole span, with a Through before those deletes.
-func FillGap(manifest *model.Manifest, gaps []model.Gap, files []model.TableFile) *model.Manifest {
+// The keys of remaining are an exception: they stay lost unless files has them.
+func FillGap(manifest *model.Manifest, gaps []model.Gap, files []model.TableFile, remaining ...model.Gap) *model.Manifest {
 	layers := slices.Collect(iterateLayers(manifest))
-	index := slices.IndexFunc(layers, func(l layer) bool { return l.gap != nil && l.gap.Lost.Compare(gaps[0].Lost) == 0 })
+	index := findGapLayer(layers, &gaps[0])
 	replacement, olderKeys := newFileLayers(files), computeKeySpan(layers[index+len(gaps):])
+	for index := range remaining {
+		replacement = append(replacement, layer{gap: &remaining[index]})
+	}
 	for gapIndex, keys := range model.JoinGapKeys(gaps) {
 		if filled := gaps[gapIndex]; olderKeys.Overlaps(keys) {
 			filled.Accepted = true // It still hides the older values of the keys that were deleted.
@@ -116,6 +120,10 @@ func FillGap(manifest *model.Manifest, gaps []model.Gap, files []model.TableFile
 	result := replaceLayers(manifest, slices.Replace(layers, index, index+len(gaps), replacement...))
 	result.ErasedBelow = 0
 	return result
+}
+
+func findGapLayer(layers []layer, gap *model.Gap) int {
+	return slices.IndexFunc(layers, func(l layer) bool { return l.gap != nil && l.gap.Lost.Compare(gap.Lost) == 0 })
 }
 
 // computeKeySpan returns the keys from the smallest to the largest of layers.

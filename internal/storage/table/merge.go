@@ -58,6 +58,8 @@ type Merge struct {
 	through model.Position
 	// selectAction is that of NewDeletion, or nil.
 	selectAction func([]byte, model.Decree) RecordAction
+	// salvage is nil unless LimitToSalvage has been called.
+	salvage *salvageFilter
 
 	// iterator stays open between steps that succeed, and gaps holds the gaps among its inputs.
 	iterator *mergingIterator
@@ -209,6 +211,11 @@ func (m *Merge) copyRecords() (finished bool, err error) {
 		}
 		size += len(record.key) + len(record.value) + 1
 		if m.selectAction != nil && !m.applyAction(&record.record) {
+			continue
+		}
+		if isSalvaged, err := m.isSalvaged(&record.record); err != nil {
+			return false, err
+		} else if !isSalvaged {
 			continue
 		}
 		record.applyTime(m.Time)

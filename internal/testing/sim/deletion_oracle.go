@@ -10,8 +10,9 @@ import (
 
 // During faults a block may be reported and approved while its last intact copy is unreachable. The approval loses nothing before
 // the primary requests the deletion, so that request is checked against the copies that were reachable ever since the approval.
+// From model.AwaitedCopyVersion on, a fault excuses a copy only once the leader has declared its node down.
 
-// blockApproval is one approved block, and the runs that no fault has disturbed since its approval was stored.
+// blockApproval is one approved block, and the runs that no fault has excused since its approval was stored.
 type blockApproval struct {
 	partition model.PartitionID
 	block     model.LostBlock
@@ -28,7 +29,7 @@ func (s *schedule) recordBlockApprovals(previous *model.Record, blocks []model.L
 		}
 		approval := &blockApproval{partition: previous.Partition, block: block}
 		for _, node := range s.Nodes {
-			if node.run == nil || s.isDisturbed(node.run) {
+			if node.run == nil || s.isExcused(node.run, false, nil) {
 				continue
 			}
 			if approval.runs = append(approval.runs, node.run); s.canSupplyBlock(previous, node.ID, block) {
@@ -39,11 +40,18 @@ func (s *schedule) recordBlockApprovals(previous *model.Record, blocks []model.L
 	}
 }
 
-// isDisturbed reports whether a fault may keep run from asking for a block, or from supplying it in time.
-func (s *schedule) isDisturbed(run *nodeRun) bool {
+// isExcused reports whether a block may be deleted without run. isLost is set if it loses message, which may be nil.
+func (s *schedule) isExcused(run *nodeRun, isLost bool, message wire.Message) bool {
 	machine := run.machine
-	return run.ended || run.paused || run.stalledUntil > s.now || machine.Disk.HasInjectedError() ||
-		machine.slowness.diskLatency > 0 || machine.slowness.bytesPerSecond > 0 || s.GetState().GetNode(machine.ID).Address.Run != run.id
+	if run.ended || s.GetState().GetNode(machine.ID).Address.Run != run.id {
+		return true
+	}
+	if s.GetState().Definition.HasVersion(model.AwaitedCopyVersion) {
+		assignment, isAssignment := message.(*wire.Assignment)
+		return isAssignment && slices.Contains(assignment.DownNodes, machine.ID)
+	}
+	return isLost || run.paused || run.stalledUntil > s.now || machine.Disk.HasInjectedError() ||
+		machine.slowness.diskLatency > 0 || machine.slowness.bytesPerSecond > 0
 }
 
 // canSupplyBlock reports whether the copy of record on node suffices to repair or salvage block. It is false for a gap.
@@ -63,7 +71,7 @@ func (s *schedule) checkDeletionsAreNeeded(l *link, message wire.Message, fate F
 	isLost := from != Meta && to != Meta && (fate != Deliver || len(l.held) > 0 || s.isBlocked(from, to))
 	for _, approval := range s.blockApprovals {
 		approval.runs = slices.DeleteFunc(approval.runs, func(run *nodeRun) bool {
-			return s.isDisturbed(run) || isLost && (run.address == from || run.address == to)
+			return s.isExcused(run, isLost && (run.address == from || run.address == to), message)
 		})
 	}
 	if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat {

@@ -147,7 +147,7 @@
   text: 'half > 0 {'
   replacement: 'half < 0 {'
   package: storage/engine
-  test: TestSalvageOmitsOnlyTheGapsThatTheOlderCopyCannotRead
+  test: TestCheckpointBeyondALostTableSalvagesWhatItsDigestProves
 - name: undecided_key_is_not_deleted
   file: storage/engine/missed_deletion.go
   text: 'isSpared || j.undecided.Contains(key)'

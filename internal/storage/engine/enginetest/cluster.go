@@ -272,7 +272,10 @@ func (n *Node) CompactManifest(manifest *model.Manifest) (compaction table.Compa
 }
 
 func (n *Node) SalvageManifest(target, base *model.Manifest, entries []model.Entry) (salvaged *model.Manifest) {
-	request := engine.SalvageRequest{Target: target, Base: base, Entries: entries, ID: n.Cluster.AllocateID()}
+	request := engine.SalvageRequest{Target: target, Base: base, ID: n.Cluster.AllocateID(), Entries: entries}
+	if len(entries) > 0 {
+		request.End = entries[len(entries)-1].Position()
+	}
 	n.Cluster.RunCall(func(finish func()) {
 		n.Salvage(Partition, request, func(result *model.Manifest, err error) {
 			require.NoError(n.Cluster.T, err)
