@@ -59,8 +59,17 @@ func (s *schedule) recordBadSectors(before fault.Image, sectors ...fault.Sector)
 	}
 }
 
-// observeCopy updates committedByNode. r is nil unless the node runs and has a replica.
+// observeCopy updates committedByNode and tables. r is nil unless the node runs and has a replica.
 func (t *partitionTruth) observeCopy(record *model.Record, node model.NodeID, r *replica.Replica) {
+	if r != nil && r.GetManifest() != t.observedManifests[node] {
+		if t.tables == nil {
+			t.tables, t.observedManifests = map[model.FileID]model.TableFile{}, map[model.NodeID]*model.Manifest{}
+		}
+		t.observedManifests[node] = r.GetManifest()
+		for _, file := range r.GetManifest().Files {
+			t.tables[file.ID] = file
+		}
+	}
 	if grant := record.FindCopy(node); grant == nil || grant.Role == model.RoleRetired {
 		delete(t.committedByNode, node)
 	} else if r != nil && !t.hasDamagedTable {
@@ -84,6 +93,9 @@ func (s *schedule) isBlockLost(record *model.Record, block api.KeyRange) bool {
 	if s.hasRestoredLog && (file == nil || s.readCopies(record, table.GetKey(record.Partition, file), block.Block*tableBlockSize) == nil) {
 		return true
 	}
+	if origin := s.findGapOrigin(record.Partition, block); origin != nil {
+		return !s.canSalvage(record, origin)
+	}
 	// A data block also needs the index and its digest pages, which every file has twice.
 	isLost, lostMetadataCount := false, 0
 	for _, bad := range s.badSectors {
@@ -96,6 +108,28 @@ func (s *schedule) isBlockLost(record *model.Record, block api.KeyRange) bool {
 		isLost = isLost || file == nil || bad.offset == block.Block*tableBlockSize && bad.offset < file.DataSize
 	}
 	return (isLost || lostMetadataCount >= 2) && (file == nil || !s.canSalvage(record, file))
+}
+
+// findGapOrigin returns the damaged table of which a partial salvage has left block, or nil. Such a gap has the name of no table,
+// the position of that one, and keys within its range.
+func (s *schedule) findGapOrigin(partition model.PartitionID, block api.KeyRange) *model.TableFile {
+	r, tables := s.Nodes[s.clients.routes[partition].Node].GetReplica(partition), s.checker.partitions[partition].tables
+	if r == nil {
+		return nil
+	}
+	for _, gap := range r.GetManifest().Gaps {
+		if _, isTable := tables[gap.Lost.File]; isTable || gap.Lost.File.FormatName() != block.File || gap.Lost.Block != block.Block {
+			continue
+		}
+		for _, bad := range s.badSectors {
+			file, isKnown := tables[bad.file.ID]
+			if keys := table.GetFileKeys(&file); isKnown && bad.file.Partition == partition && file.Through == gap.Through &&
+				keys.Contains(gap.Lost.Keys.Start) && keys.Contains(gap.Lost.Keys.End) {
+				return &file
+			}
+		}
+	}
+	return nil
 }
 
 // findTable returns the table with that name in the checkpoint of partition's server, or nil, as for a gap.

@@ -55,6 +55,9 @@ type partitionTruth struct {
 	highestCommitted model.Decree
 	// committedByNode holds the committed point of each copy that has not left the record since, as last observed.
 	committedByNode map[model.NodeID]model.Decree
+	// tables holds each file that a checkpoint has had, and observedManifests the last checkpoint of each node.
+	tables            map[model.FileID]model.TableFile
+	observedManifests map[model.NodeID]*model.Manifest
 	// hasDamagedTable ends the rise of committedByNode, which therefore describes copies without a lost block.
 	hasDamagedTable bool
 	// reports holds every approved report, also one that a rebuild of the metadata has erased.
