@@ -101,6 +101,8 @@ type MetaRebuild struct {
 	RackCap         int `json:"rack_cap,omitempty"`
 	// Contradicting names the nodes that have applied, or know to be confirmed, an entry that the newest log lacks.
 	Contradicting []string `json:"contradicting,omitempty"`
+	// RestoredSettings has, as NAME=VALUE, the settings that a repeated rebuild takes from the proven log.
+	RestoredSettings []string `json:"restored_settings,omitempty"`
 	// Unconfirmed is set if too few nodes have stored the rebuilt state. No write is accepted until they have.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }

@@ -110,7 +110,7 @@ func newLeader(service *Service, term, stamp uint64) *Leader {
 		l.Collector, l.marks,
 	)
 	l.ArchiveRestorer = restore.NewArchiveRestorer(view, l.proposals, l.nodes, l.partitions, l.operations, l.clock, l.definitions)
-	l.MetadataRestorer = restore.NewMetadataRestorer(view, l.Registry, l.proposals, l.nodes, l.partitions, l.operations, l.commits)
+	l.MetadataRestorer = restore.NewMetadataRestorer(view, l.Registry, l.proposals, l.nodes, l.partitions, l.operations, l.definitions, l.commits)
 
 	l.proposeFirstEntry()
 	l.commits.StartCommits()

@@ -81,6 +81,8 @@ const (
 	FeedVersion ClusterVersion = 5
 	// SlowThresholdVersion permits Settings.SlowRequestThreshold.
 	SlowThresholdVersion ClusterVersion = 5
+	// ProvenHistoryVersion permits the metadata's copy of a forced rebuild's definition, and a history in the change of a record.
+	ProvenHistoryVersion ClusterVersion = 5
 	// HolderPingVersion permits MarkHolder.IsPinged, and with it wire.HolderPing.
 	HolderPingVersion ClusterVersion = 5
 	// AwaitedCopyVersion permits Evidence.Awaited and wire.Assignment.DownNodes.

@@ -74,6 +74,9 @@ func (e *evidence) newForcedState(kept *branch, base *metastate.State, replaced 
 		Definition: definition, Lineage: kept.lineage, Time: base.Time, Policy: metastate.RebuildPolicy(definition.Retained.Policy),
 		Partitions: make([]metastate.Partition, definition.Partitions),
 	}
+	if definition.HasVersion(model.ProvenHistoryVersion) {
+		state.ForcedDefinition = new(*definition)
+	}
 	e.restoreNodes(state, base)
 	sources, placements := e.listRecordSources(definition, base), e.PlacePartitions(state)
 	for index := range state.Partitions {

@@ -13,6 +13,9 @@ import (
 // A forced rebuild removes nothing from a copy before its partition is approved, and the holders keep the earlier log until then.
 // A rebuild of the running service can therefore still prove that log, and continue the suspended partitions from its records.
 
+// maxProvenHistorySize bounds a metastate.Change.Proven, so that a holder can receive its entry.
+const maxProvenHistorySize = wire.MaxMessageSize / 2
+
 // repetition is the decision of a rebuild that follows a forced one.
 type repetition struct {
 	*evidence
@@ -22,7 +25,9 @@ type repetition struct {
 	pending []model.PartitionID
 	// provenStates holds the running service's state, and then that before each forced rebuild whose log is proven.
 	provenStates []*metastate.State
-	changes      []metastate.Change
+	// definition is that of the running service, merged with those of the later provenStates.
+	definition *model.Definition
+	changes    []metastate.Change
 	// progress has the saved committed points of the first changes, in their order.
 	progress []wire.Progress
 }
@@ -46,7 +51,7 @@ func listUnprovenEnds(lineage *model.Lineage) (rebuilds []model.Leadership) {
 
 // decideRepetition proves the suspended partitions. Failing that, Request.Force gives them the newest records that are heard now.
 func (e *evidence) decideRepetition() (*Decision, error) {
-	r := repetition{evidence: e, leaderships: listLeaderships(&e.State.Lineage), provenStates: []*metastate.State{e.State}}
+	r := repetition{evidence: e, leaderships: listLeaderships(&e.State.Lineage), provenStates: []*metastate.State{e.State}, definition: e.State.Definition}
 	for _, partition := range e.State.Partitions {
 		if partition.Record.IsSuspended() {
 			r.pending = append(r.pending, partition.Record.Partition)
@@ -69,6 +74,7 @@ func (e *evidence) decideRepetition() (*Decision, error) {
 	decision := &Decision{Command: metastate.Command{Changes: r.changes, Progress: r.progress}, Result: e.describeProof(&result)}
 	if len(r.changes) > 0 {
 		decision.Command.Lineage = new(model.NewLineage(r.leaderships))
+		r.storeDefinition(decision)
 	}
 	if len(r.changes) > 0 && len(r.leaderships) > e.State.Lineage.GetLength() {
 		// A new ballot base is above the ballots of the inserted leaderships.
@@ -108,12 +114,14 @@ func (r *repetition) proveLogBefore(rebuild model.Leadership) proof {
 		r.leaderships, index = append(listLeaderships(&extended), r.leaderships[index:]...), extended.GetLength()
 	} else if !r.State.Lineage.Contains(result.state.Applied) {
 		// The lineage lacks leaderships of the log, so only the reports of the forced rebuild excuse a disk that has followed them.
+		// A restore from an archive, which may change the key hash, starts one too.
 		result.problem = api.ProblemApprovedRebuild
 	}
 	if result.problem != "" {
 		return result
 	}
 	lineage, generations, isShort := model.NewLineage(r.leaderships), r.mapGenerations(result.state), r.findShortRuns(result.state)
+	r.addProvenDefinition(rebuild, r.provenStates[len(r.provenStates)-1], result.state)
 	r.provenStates = append(r.provenStates, result.state)
 	sources := r.listRecordSources(r.State.Definition, result.state)
 	r.pending = slices.DeleteFunc(r.pending, func(partition model.PartitionID) bool {
@@ -123,7 +131,7 @@ func (r *repetition) proveLogBefore(rebuild model.Leadership) proof {
 		current, proven := r.State.Partitions[partition].Record, result.state.Partitions[partition].Record
 		hasLaterRecord := slices.ContainsFunc(sources[partition], func(record *model.Record) bool { return record.Ballot > proven.Ballot })
 		if next := resumeRecord(current, proven, generations, isShort); next != nil && !hasLaterRecord && lineage.Contains(proven.Revision) {
-			r.changes = append(r.changes, metastate.Change{Record: next})
+			r.changes = append(r.changes, metastate.Change{Record: next, Proven: r.getProvenHistory(result.state.Partitions[partition])})
 			r.progress = append(r.progress, wire.Progress{Partition: partition, Ballot: next.Ballot, Committed: result.state.Partitions[partition].Committed})
 		}
 		return !proven.IsSuspended()

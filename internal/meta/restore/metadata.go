@@ -10,6 +10,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/bootstrap"
 	"github.com/pinecrest-freight/salvor/internal/meta/commit"
+	"github.com/pinecrest-freight/salvor/internal/meta/definition"
 	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
 	"github.com/pinecrest-freight/salvor/internal/meta/liveness"
 	"github.com/pinecrest-freight/salvor/internal/meta/members"
@@ -26,15 +27,19 @@ import (
 // rebuildConfirmationTimeout is how long the answer to a stored rebuild waits for holders that can confirm it.
 const rebuildConfirmationTimeout = 20 * time.Second
 
+// maxRepetitionEntrySize is the size after which an entry of a repeated rebuild takes no further record with its history.
+const maxRepetitionEntrySize = wire.MaxMessageSize / 4
+
 // MetadataRestorer is `salvor meta rebuild`.
 type MetadataRestorer struct {
 	*leadership.View
-	registry   *members.Registry
-	proposals  *proposal.Queue
-	nodes      *liveness.Tracker
-	partitions *partitions.Table
-	operations *operation.Runner
-	commits    *commit.Pipeline
+	registry    *members.Registry
+	proposals   *proposal.Queue
+	nodes       *liveness.Tracker
+	partitions  *partitions.Table
+	definitions *definition.Editor
+	operations  *operation.Runner
+	commits     *commit.Pipeline
 
 	// metadataRebuild is nil unless `salvor meta rebuild` is running.
 	metadataRebuild *metadataRebuild
@@ -42,11 +47,11 @@ type MetadataRestorer struct {
 
 func NewMetadataRestorer(
 	view *leadership.View, registry *members.Registry, proposals *proposal.Queue, nodes *liveness.Tracker,
-	partitions *partitions.Table, operations *operation.Runner, commits *commit.Pipeline,
+	partitions *partitions.Table, operations *operation.Runner, definitions *definition.Editor, commits *commit.Pipeline,
 ) *MetadataRestorer {
 	return &MetadataRestorer{
 		View: view, registry: registry, proposals: proposals, nodes: nodes, partitions: partitions, operations: operations,
-		commits: commits,
+		definitions: definitions, commits: commits,
 	}
 }
 
@@ -122,14 +127,16 @@ func (m *MetadataRestorer) startMetadataRebuild(request api.MetaRebuildRequest, 
 	})
 }
 
-// mayAdvanceRepeatedRebuild is false while a pending entry changes a record or the lineage, and for a while as a returned node registers. Only a
-// registered disk can become a witness.
+// mayAdvanceRepeatedRebuild is false while a pending entry changes what a repetition merges, and for a while as a returned node registers.
+// Only a registered disk can become a witness.
 func (m *MetadataRestorer) mayAdvanceRepeatedRebuild(startedAt time.Duration) bool {
 	isRegistering := func(session *liveness.Session) bool {
 		return m.nodes.GetConnections()[m.GetNodeName(session.GetNode())] > session.GetConnection()
 	}
 	return (m.Now() >= startedAt+operation.TaskTimeout || !slices.ContainsFunc(m.nodes.ListSessions(), isRegistering)) &&
-		!slices.ContainsFunc(m.proposals.ListPendingCommands(), func(command *metastate.Command) bool { return len(command.Changes) > 0 || command.Start != nil })
+		!slices.ContainsFunc(m.proposals.ListPendingCommands(), func(command *metastate.Command) bool {
+			return len(command.Changes) > 0 || command.Start != nil || command.Definition != nil || command.Policy != nil
+		})
 }
 
 func (m *MetadataRestorer) proposeRebuiltState(rebuild *reconstruction.Rebuild, command *metastate.Command, resume func(*MetadataRestorer), done func(api.MetaRebuild, error)) {
@@ -153,6 +160,7 @@ func (m *MetadataRestorer) resumeRebuild(request api.MetaRebuildRequest, result 
 		m.startMetadataRebuild(request, func(repeated api.MetaRebuild, err error) {
 			if err == nil {
 				result.Complete, result.Incomplete, result.Unproven = repeated.Complete, repeated.Incomplete, repeated.Unproven
+				result.RestoredSettings = repeated.RestoredSettings
 			}
 			done(result, nil)
 		})
@@ -161,13 +169,20 @@ func (m *MetadataRestorer) resumeRebuild(request api.MetaRebuildRequest, result 
 
 func (m *MetadataRestorer) proposeRepeatedRebuild(decision *reconstruction.Decision, done func(api.MetaRebuild, error)) {
 	m.proposals.Next.Lineage, m.proposals.Next.Start = decision.Command.Lineage, decision.Command.Start
+	if command := &decision.Command; command.Definition != nil {
+		m.definitions.ProposeDefinition(command.Definition)
+		m.proposals.Next.Policy, m.proposals.Next.Decommissions, m.proposals.Next.Recommissions = command.Policy, command.Decommissions, command.Recommissions
+	}
+	entrySize := 0
 	for index, change := range decision.Command.Changes {
 		if index < len(decision.Command.Progress) {
 			m.proposals.Next.Progress = append(m.proposals.Next.Progress, decision.Command.Progress[index])
 		}
 		m.partitions.GetEntry(change.Record.Partition).SetProposed(true)
-		if m.proposals.Next.Changes = append(m.proposals.Next.Changes, change); len(m.proposals.Next.Changes) == proposal.MaxChangeCount {
+		m.proposals.Next.Changes, entrySize = append(m.proposals.Next.Changes, change), entrySize+change.Msgsize()
+		if len(m.proposals.Next.Changes) == proposal.MaxChangeCount || entrySize >= maxRepetitionEntrySize {
 			m.commits.ProposeCommand()
+			entrySize = 0
 		}
 	}
 	m.operations.WaitUntilStored(func() bool { return true }, func(err error) {

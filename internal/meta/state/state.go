@@ -191,6 +191,9 @@ func (s *State) applyChange(change Change) {
 			}
 		}
 	}
+	if change.Proven != nil {
+		partition.adoptHistory(change.Proven)
+	}
 	hasAdoptedSeal := record.Rebuilt && partition.Record != nil && !slices.Equal(record.Seals, partition.Record.Seals)
 	record.Revision, partition.Record = s.Applied, record
 	if record.Sealed || change.Seal != nil || hasAdoptedSeal {

@@ -137,6 +137,8 @@ type State struct {
 	HolderRevision model.Revision
 	// Confirmed is the newest Command.Confirmed of the epoch.
 	Confirmed model.Revision
+	// ForcedDefinition is the Definition that the last forced rebuild has stored, or nil. It needs model.ProvenHistoryVersion.
+	ForcedDefinition *model.Definition
 }
 
 // Change replaces the record whose epoch precedes Record's.
@@ -147,6 +149,9 @@ type Change struct {
 	Seal *Event
 	// Page is the page that Record adds to StagedKeySets, or nil.
 	Page *model.KeySetPage
+	// Proven, unless nil, replaces the history, the donations, the deletions and any pages of a suspended partition. A
+	// repeated rebuild has read them from the log that Record continues. It has no Record, and needs model.ProvenHistoryVersion.
+	Proven *Partition
 }
 
 // LimitChange changes a decree limit within one epoch.

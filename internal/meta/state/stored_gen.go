@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	if z.Record == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -46,6 +46,15 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Page.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Page")
+			return
+		}
+	}
+	if z.Proven == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Proven.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Proven")
 			return
 		}
 	}
@@ -137,6 +146,25 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Proven = nil
+		} else {
+			if z.Proven == nil {
+				z.Proven = new(Partition)
+			}
+			bts, err = z.Proven.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Proven")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -171,6 +199,11 @@ func (z *Change) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Page.Msgsize()
+	}
+	if z.Proven == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Proven.Msgsize()
 	}
 	return
 }
@@ -2200,8 +2233,8 @@ func (z RunStart) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -2281,6 +2314,15 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Confirmed")
 		return
+	}
+	if z.ForcedDefinition == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.ForcedDefinition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ForcedDefinition")
+			return
+		}
 	}
 	return
 }
@@ -2479,6 +2521,25 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.ForcedDefinition = nil
+		} else {
+			if z.ForcedDefinition == nil {
+				z.ForcedDefinition = new(model.Definition)
+			}
+			bts, err = z.ForcedDefinition.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForcedDefinition")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -2493,7 +2554,7 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *State) Msgsize() (s int) {
-	s = 1 + z.Applied.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + z.Applied.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Leaderships {
 		s += z.Leaderships[za0001].Msgsize()
 	}
@@ -2518,5 +2579,10 @@ func (z *State) Msgsize() (s int) {
 		s += z.Roster.Msgsize()
 	}
 	s += z.RosterRevision.Msgsize() + z.HolderRevision.Msgsize() + z.Confirmed.Msgsize()
+	if z.ForcedDefinition == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ForcedDefinition.Msgsize()
+	}
 	return
 }

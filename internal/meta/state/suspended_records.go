@@ -45,3 +45,11 @@ func (s *State) isAdopted(record *model.Record) bool {
 	current := s.Partitions[record.Partition].Record
 	return current.IsSuspended() && record.Epoch > current.Epoch
 }
+
+// adoptHistory applies Change.Proven.
+func (p *Partition) adoptHistory(proven *Partition) {
+	p.History, p.Donations, p.EarlierDeletions = proven.History, proven.Donations, proven.EarlierDeletions
+	if len(proven.KeySetPages) > 0 {
+		p.KeySetPages = proven.KeySetPages
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -59,6 +60,9 @@ func printMetaRebuild(output io.Writer, result *api.MetaRebuild, isDryRun bool) 
 	}
 	for _, clause := range result.ExplainProblems() {
 		fmt.Fprintf(output, "  - %s\n", clause)
+	}
+	if len(result.RestoredSettings) > 0 {
+		fmt.Fprintf(output, "Settings from the proven log: %s\n", strings.Join(result.RestoredSettings, " "))
 	}
 	if result.Unconfirmed {
 		fmt.Fprintln(output, "Too few nodes have stored the new metadata, so no write is accepted yet. Start more nodes.")

@@ -112,3 +112,21 @@
   replacement: 'false'
   package: testing/incident
   test: TestNodeOfAMissedLeadershipDoesNotHaltARepeatedRebuild
+- name: repetition_restores_the_definition
+  file: meta/reconstruction/repeated.go
+  text: 'r.storeDefinition(decision)'
+  replacement: ''
+  package: testing/incident
+  test: TestRepeatedRebuildRestoresWhatTheForcedOneHasMissed
+- name: repetition_keeps_later_settings
+  file: meta/reconstruction/forced.go
+  text: 'state.ForcedDefinition = new(*definition)'
+  replacement: ''
+  package: testing/incident
+  test: TestRepeatedRebuildRestoresWhatTheForcedOneHasMissed
+- name: repetition_restores_the_history
+  file: meta/state/state.go
+  text: 'partition.adoptHistory(change.Proven)'
+  replacement: ''
+  package: testing/incident
+  test: TestRepeatedRebuildRestoresWhatTheForcedOneHasMissed
