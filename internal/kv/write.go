@@ -38,6 +38,9 @@ func (w *Write) SetRequest(request *wire.Request) {
 // IsBlind reports whether Entry is final without Evaluate.
 func (w *Write) IsBlind() bool { return w.operation == wire.OperationSet && w.options == nil }
 
+// HasTransaction reports whether Evaluate runs commands.
+func (w *Write) HasTransaction() bool { return w.operation.HasTransaction() }
+
 // ReleaseStoredValue frees what LoadStoredValue has read.
 func (w *Write) ReleaseStoredValue() { w.stored, w.reads = nil, nil }
 

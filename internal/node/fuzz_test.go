@@ -23,15 +23,25 @@ type absentMark struct{}
 func (absentMark) Load(model.RunID) (wal.LSN, bool)   { return 0, false }
 func (absentMark) Store(uint64, model.RunID, wal.LSN) {}
 
-// queueDriver runs a node that has no peers, on one goroutine and with a stopped clock.
+// queueDriver runs a node that has no peers, on one goroutine and by default with a stopped clock.
 type queueDriver struct {
 	Driver
 	node        *Node
 	events      []func()
 	responseIDs []uint64
+	// Each reading of the clock adds clockStep to elapsed.
+	clockStep, elapsed time.Duration
 }
 
-func (d *queueDriver) Now() time.Duration      { return time.Second }
+func (d *queueDriver) Now() time.Duration {
+	d.elapsed += d.clockStep
+	return time.Second + d.elapsed
+}
+
+func (d *queueDriver) RunAfter(_ time.Duration, callback func()) {
+	d.events = append(d.events, callback)
+}
+
 func (d *queueDriver) GetWallTime() int64      { return 1 }
 func (d *queueDriver) Go(work, done func())    { d.events = append(d.events, work, done) }
 func (d *queueDriver) SendMeta(wire.Message)   {}

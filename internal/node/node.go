@@ -281,6 +281,7 @@ func (n *Node) Flush() {
 	}
 	n.advanceStop()
 	n.updateBudgetIfDue()
+	n.env.ScheduleTransactions()
 	for _, r := range n.flushQueue {
 		r.Marks &^= markFlush
 		r.Flush()

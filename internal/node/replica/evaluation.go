@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/pinecrest-freight/salvor/internal/kv"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -8,8 +10,19 @@ import (
 
 // evaluateWrite continues advanceWrite for a write whose entry depends on the state.
 func (r *Replica) evaluateWrite(write *waitingWrite) {
+	if write.HasTransaction() && r.env.transactions.isBusy() {
+		waiting := *write
+		r.env.queueTransaction(func(isLate bool) {
+			if isLate {
+				r.refuseWrite(&waiting, busyLoopRefusal)
+			} else {
+				r.advanceWrite(&waiting)
+			}
+		})
+		return
+	}
 	var result kv.Result
-	switch outcome := r.machine.Evaluate(&write.Write, write.caller.expiryWait, &result); {
+	switch outcome := r.evaluateRequest(&write.Write, write.caller.expiryWait, &result); {
 	case outcome == kv.OutcomeNeedsTables:
 		loading := &loadingWrite{*write, r, r.log.manifest}
 		r.machine.LoadStoredValue(&loading.Write, loading)
@@ -45,6 +58,14 @@ func (r *Replica) evaluateWrite(write *waitingWrite) {
 			r.primary.writes.expiryBarrier = decree
 		}
 	}
+}
+
+// evaluateRequest is kv.Machine.Evaluate, and counts the time of a transaction.
+func (r *Replica) evaluateRequest(write *kv.Write, wait kv.ExpiryWait, result *kv.Result) kv.Outcome {
+	if write.HasTransaction() {
+		defer func(startedAt time.Duration) { r.env.transactions.usedTime += r.env.Now() - startedAt }(r.env.Now())
+	}
+	return r.machine.Evaluate(write, wait, result)
 }
 
 // CheckSpace returns the refusal of a write that adds a value, or a response with wire.StatusOK.

@@ -19,6 +19,8 @@ import (
 type Host interface {
 	// Append adds a record to the shared log, and calls replica.HandleDurable once it is prepared.
 	Append(replica *Replica, header *model.LogHeader, payload []byte) wal.LSN
+	// RunAfter runs callback on the event loop after delay.
+	RunAfter(delay time.Duration, callback func())
 	// HasSpace reports whether the log accepts entries.
 	HasSpace() bool
 	// IsLogOutOfSpace reports whether the log prepares no record at all.
@@ -87,6 +89,7 @@ type Environment struct {
 	// OnRelease, if not nil, receives the entries that a checkpoint replaces.
 	OnRelease func(ReleasedEntries)
 
+	transactions transactionQueue
 	// restoreFlushCount makes the file identifiers of each assembler's flush unique within the run.
 	restoreFlushCount uint64
 	retries           retrySet

@@ -30,8 +30,18 @@ func (r *Replica) startQuery(caller Caller, request *wire.Request) {
 }
 
 func (q *query) evaluate() {
+	if env := q.replica.env; env.transactions.isBusy() {
+		env.queueTransaction(func(isLate bool) {
+			if isLate {
+				env.Respond(q.caller, busyLoopRefusal)
+			} else {
+				q.resume()
+			}
+		})
+		return
+	}
 	var result kv.Result
-	switch r := q.replica; r.machine.Evaluate(&q.Write, q.caller.expiryWait, &result) {
+	switch r := q.replica; r.evaluateRequest(&q.Write, q.caller.expiryWait, &result) {
 	case kv.OutcomeNeedsTables:
 		q.manifest = r.log.manifest
 		r.machine.LoadStoredValue(&q.Write, q)
