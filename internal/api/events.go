@@ -37,12 +37,23 @@ type RestoredHistory struct {
 	LastBallot  model.Ballot `json:"last_ballot"`
 	// OwnBallots has the ballots within those bounds that this cluster has issued. Any other may be that of another restore.
 	OwnBallots model.BallotRanges `json:"own_ballots"`
+	// SkippedTerms takes the place of OwnBallots in the answer of a leader that precedes model.LineageVersion.
+	SkippedTerms []model.TermRange `json:"skipped_terms,omitempty"`
 	// Seals lists, oldest first, the seals that end the ballots below FirstBallot.
 	Seals []RestoredSeal `json:"seals"`
 	// LostDecrees lists decrees below the last of Seals whose writes an approval has lost.
 	LostDecrees []model.DecreeRange `json:"lost_decrees,omitempty"`
 	// UncertainThrough is at or above each lost decree that Seals and LostDecrees do not show.
 	UncertainThrough model.Decree `json:"uncertain_through,omitempty"`
+}
+
+// IsOwnBallot reports whether the restored cluster has issued ballot.
+func (h *RestoredHistory) IsOwnBallot(ballot model.Ballot) bool {
+	if h.OwnBallots != nil {
+		return h.OwnBallots.Contains(ballot)
+	}
+	source := model.RestoreSource{SkippedTerms: h.SkippedTerms}
+	return h.FirstBallot <= ballot && ballot <= h.LastBallot && !source.ListSkippedBallots().Contains(ballot)
 }
 
 // RestoredSeal keeps the writes up to its Point, among those whose ballot is below Fence and not below the preceding seal's.

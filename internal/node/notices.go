@@ -23,16 +23,20 @@ type notice struct {
 
 type noticeState struct {
 	notices []*notice
+	// isAdded has the path of each notice of this run, so that only a repeated one costs a search.
+	isAdded map[string]bool
 	writing bool
 	retryAt time.Duration
 }
 
 func (n *Node) loadNotices() error {
 	paths, err := quarantine.ListNotices(n.options.FS)
+	n.quarantine.notices.isAdded = make(map[string]bool)
 	for _, path := range paths {
+		n.quarantine.notices.isAdded[path] = true
 		stored, err := quarantine.ReadNotice(n.options.FS, path)
 		if isDamaged(err) {
-			stored = &model.Notice{Alarm: "a notice of writes in quarantine is unreadable"}
+			stored = &model.Notice{Alarm: "a notice of writes in quarantine is unreadable", Partition: quarantine.GetNoticePartition(path)}
 		} else if err != nil {
 			return err
 		}
@@ -53,15 +57,24 @@ func (n *Node) addNotice(content *model.Notice, onStored func()) {
 	state, added := &n.quarantine.notices, &notice{content, quarantine.GetNoticePath(content), onStored}
 	n.options.Logger.Error("alarm", "text", n.describeNotice(added))
 	// An earlier run may have stored the same notice, and crashed before it had truncated the log.
-	state.notices = append(slices.DeleteFunc(state.notices, func(known *notice) bool { return known.path == added.path }), added)
+	if state.isAdded[added.path] {
+		state.notices = slices.DeleteFunc(state.notices, func(known *notice) bool { return known.path == added.path })
+	}
+	state.notices, state.isAdded[added.path] = append(state.notices, added), true
 	n.writeNotices()
 }
 
-// writeNotices stores the new notices, one at a time.
+// writeNotices stores the new notices, one at a time. A contradiction is first, because its replica waits.
 func (n *Node) writeNotices() {
 	state := &n.quarantine.notices
-	index := slices.IndexFunc(state.notices, func(known *notice) bool { return known.onStored != nil })
-	if index < 0 || state.writing || n.driver.Now() < state.retryAt || !n.isActive() {
+	if state.writing || n.driver.Now() < state.retryAt || !n.isActive() {
+		return
+	}
+	index := slices.IndexFunc(state.notices, func(known *notice) bool { return known.onStored != nil && known.Contradiction != nil })
+	if index < 0 {
+		index = slices.IndexFunc(state.notices, func(known *notice) bool { return known.onStored != nil })
+	}
+	if index < 0 {
 		return
 	}
 	state.writing = true
@@ -92,6 +105,14 @@ func (n *Node) tickNotices() {
 	})
 	n.writeNotices()
 	n.reportContradictions(state.notices...)
+}
+
+func (s *noticeState) removeNotices(removed []*notice) {
+	isRemoved := make(map[*notice]bool, len(removed))
+	for _, known := range removed {
+		isRemoved[known] = true
+	}
+	s.notices = slices.DeleteFunc(s.notices, func(known *notice) bool { return isRemoved[known] })
 }
 
 func (n *Node) isRecorded(found *model.Contradiction) bool {

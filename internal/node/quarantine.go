@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/replica"
 	"github.com/pinecrest-freight/salvor/internal/storage/quarantine"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
@@ -64,7 +65,9 @@ func (n *Node) loadQuarantine() (err error) {
 		case err != nil:
 			return err // Without the item's manifest, the node would delete its tables.
 		default:
-			state.keepCheckpoint(name, &data.Truncation)
+			if state.keepCheckpoint(name, &data.Truncation); data.Truncation.Replaced {
+				replicaHost{n}.RaiseAlarm(replica.DescribeDisplacedData(data.Truncation.Partition))
+			}
 		}
 	}
 	if err := n.loadPurged(); err != nil {

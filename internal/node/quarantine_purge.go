@@ -14,44 +14,63 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// purgeQuarantine deletes those of the items names that the node has, and the quarantine alarms of their partitions.
+// purgeQuarantine deletes those of the items names that the node has. It ends the quarantine alarms of each of their partitions that
+// has no further item: one may have arrived after the operator's listing.
 func (n *Node) purgeQuarantine(names []string, done func(wire.TaskReply, error)) {
 	state := &n.quarantine
 	if index := slices.IndexFunc(names, func(name string) bool { return !quarantine.IsName(name) }); index >= 0 {
 		n.env.Tables.RunLater(func() { done(wire.TaskReply{}, fmt.Errorf("quarantine item name %q is invalid", names[index])) })
 		return
 	}
-	if state.writing {
+	if state.writing || state.notices.writing {
 		replicaHost{n}.RunAfter(TickInterval, func() { n.purgeQuarantine(names, done) })
 		return
 	}
-	state.writing = true
-	isSelected, partitions := make(map[string]bool), make(map[model.PartitionID]bool)
+	state.writing, state.notices.writing = true, true
+	isSelected, isEmptied := make(map[string]bool), make(map[model.PartitionID]bool)
 	for _, name := range names {
-		isSelected[name], partitions[quarantine.GetPartition(name)] = true, true
+		isSelected[name], isEmptied[quarantine.GetPartition(name)] = true, true
 	}
-	for _, known := range state.notices.notices {
-		if known.Contradiction == nil && known.onStored == nil && partitions[known.Partition] {
-			isSelected[path.Base(known.path)] = true
+	noteItem := func(name string) {
+		if !isSelected[name] {
+			delete(isEmptied, quarantine.GetPartition(name))
 		}
 	}
+	isEnded := func(known *notice) bool { return known.Contradiction == nil && isEmptied[known.Partition] }
 	purged := slices.DeleteFunc(slices.Sorted(maps.Keys(state.logged)), func(name string) bool {
 		return !isSelected[name] && !state.isPurged(name)
 	})
+	queued, notices := slices.Clone(state.queue), slices.Clone(state.notices.notices)
 	var err error
 	n.driver.Go(func() {
-		err = quarantine.WritePurged(n.options.FS, purged)
-		if err == nil {
-			err = quarantine.Remove(n.options.FS, slices.Sorted(maps.Keys(isSelected))...)
+		var present []string
+		if present, err = listQuarantineNames(n.options.FS, queued); err != nil {
+			return
+		}
+		for _, name := range present {
+			noteItem(name)
+		}
+		removed := slices.Clone(names)
+		notices = slices.DeleteFunc(notices, func(known *notice) bool { return !isEnded(known) })
+		for _, known := range notices {
+			removed = append(removed, path.Base(known.path))
+		}
+		if err = quarantine.WritePurged(n.options.FS, purged); err == nil {
+			err = quarantine.Remove(n.options.FS, removed...)
 		}
 	}, func() {
-		if state.writing = false; err == nil {
+		if state.writing, state.notices.writing = false, false; err == nil {
 			state.purged = purged
 			state.queue = slices.DeleteFunc(state.queue, func(item quarantineItem) bool { return isSelected[item.name] })
-			state.notices.notices = slices.DeleteFunc(state.notices.notices, func(known *notice) bool { return isSelected[path.Base(known.path)] })
+			for _, item := range state.queue {
+				noteItem(item.name)
+			}
+			state.notices.removeNotices(notices)
 			for _, name := range names {
 				n.releaseCheckpoint(name)
-				n.endQuarantineAlarms(quarantine.GetPartition(name))
+				if partition := quarantine.GetPartition(name); isEmptied[partition] {
+					n.endQuarantineAlarms(partition)
+				}
 			}
 		}
 		done(wire.TaskReply{}, err)

@@ -67,7 +67,7 @@ func (c *cluster) runScrub(corruptedNodes []string) int {
 		for _, match := range purgeAdvicePattern.FindAllStringSubmatch(message, -1) {
 			require.Equal(c.t, 3, exitCode, "exit code of a scrub that reports %s", message)
 			require.True(c.t, slices.Contains(corruptedNodes, node), "no sector of %s was corrupted: %s", node, message)
-			c.runCommand(nil, strings.Fields(match[1])...)
+			c.runCommand(nil, append(strings.Fields(match[1]), "--force")...) // These scenarios replay no lost write.
 			c.t.Log("purged the items after:", message)
 		}
 	}
@@ -77,7 +77,7 @@ func (c *cluster) runScrub(corruptedNodes []string) int {
 // runUnreadableQuarantine zeroes a quarantine item. One scrub must name it, and the next must be clean.
 func runUnreadableQuarantine(c *cluster) {
 	runApprovedLoss(c)
-	files, err := filepath.Glob(filepath.Join(c.directory, "n*", "data", "quarantine", "p*"))
+	files, err := filepath.Glob(filepath.Join(c.directory, "n*", "data", "quarantine", "p*-*-*"))
 	require.NoError(c.t, err)
 	require.NotEmpty(c.t, files)
 	content, err := os.ReadFile(files[0])

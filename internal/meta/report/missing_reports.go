@@ -17,26 +17,25 @@ func findMissingReports(state *metastate.State, partition model.PartitionID, eve
 	if record == nil {
 		return nil
 	}
-	firstPoint, lastDecree, approvalCount := model.Decree(math.MaxUint64), model.Decree(0), 0
-	var sealApprovals, contradictionApprovals []*metastate.Event
-	var reportedBlocks []model.LostBlock
+	firstPoint, lastDecree := model.Decree(math.MaxUint64), model.Decree(0)
+	var approvals, sealApprovals, contradictionApprovals []*metastate.Event
 	for index := range events {
 		event := &events[index]
 		if event.Kind != metastate.EventApproval || event.Loss == nil {
 			continue
 		}
-		approvalCount++
-		if reportedBlocks = append(reportedBlocks, event.Loss.Blocks...); event.Loss.LastBallot != 0 {
+		if approvals = append(approvals, event); event.Loss.LastBallot != 0 {
 			contradictionApprovals = append(contradictionApprovals, event)
 		} else if event.Loss.Last != 0 {
 			sealApprovals = append(sealApprovals, event)
 			firstPoint, lastDecree = min(firstPoint, event.Point.Decree), max(lastDecree, event.Loss.Last)
 		}
 	}
-	// An approval that has ended stays in events and leaves AcceptedBlocks, so their counts are not comparable.
-	slices.SortFunc(reportedBlocks, model.LostBlock.Compare)
-	isUnreported := func(block model.LostBlock) bool { return !block.IsIn(reportedBlocks) }
-	missing := api.MissingReports{Partition: partition, HasBlocks: slices.ContainsFunc(record.AcceptedBlocks, isUnreported)}
+	completeSince := rebuildBallot
+	if source := state.Definition.GetRestoreSource(); source != nil {
+		completeSince = max(completeSince, source.Fence)
+	}
+	missing := api.MissingReports{Partition: partition, HasBlocks: hasUnreportedBlock(record, approvals, completeSince)}
 	for _, seal := range record.Seals {
 		if seal.Approved && seal.Position.Decree < firstPoint && !isRestoreSeal(state.Definition, seal) {
 			missing.LastDecree = min(firstPoint, record.LostThrough)
@@ -46,7 +45,7 @@ func findMissingReports(state *metastate.State, partition model.PartitionID, eve
 		missing.LastDecree = record.LostThrough
 	}
 	missing.LastDecree = max(missing.LastDecree, findLastUnreportedEntry(record, sealApprovals))
-	if metastate.MayHaveDroppedApprovals(approvalCount) {
+	if metastate.MayHaveDroppedApprovals(len(approvals)) {
 		missing.LastDecree = max(missing.LastDecree, boundErasedApprovals(record, sealApprovals, math.MaxUint64))
 	} else if rebuildBallot != 0 {
 		missing.LastDecree = max(missing.LastDecree, boundErasedApprovals(record, sealApprovals, rebuildBallot))
@@ -66,6 +65,24 @@ func findMissingReports(state *metastate.State, partition model.PartitionID, eve
 		missing.Before = ToTime(events[0].Time)
 	}
 	return &missing
+}
+
+// hasUnreportedBlock reports whether record may have accepted a block that none of approvals covers. A rebuild or a restore may have
+// removed approvals below the ballot completeSince.
+func hasUnreportedBlock(record *model.Record, approvals []*metastate.Event, completeSince model.Ballot) bool {
+	if metastate.MayHaveDroppedApprovals(len(approvals)) {
+		completeSince = max(completeSince, approvals[0].Ballot+1)
+	}
+	var reportedBlocks []model.LostBlock
+	summarizedCount := 0
+	for _, approval := range approvals {
+		reportedBlocks, summarizedCount = append(reportedBlocks, approval.Loss.Blocks...), summarizedCount+approval.CountSummarizedBlocks()
+	}
+	slices.SortFunc(reportedBlocks, model.LostBlock.Compare)
+	// An approval that has ended stays in the history and leaves AcceptedBlocks, so their counts alone prove nothing. A summary does not
+	// name its blocks, but no approval of a table that is newer than completeSince has been removed.
+	unnamed := slices.DeleteFunc(slices.Clone(record.AcceptedBlocks), func(block model.LostBlock) bool { return block.IsIn(reportedBlocks) })
+	return len(unnamed) > summarizedCount || slices.ContainsFunc(unnamed, func(block model.LostBlock) bool { return block.File.Ballot < completeSince })
 }
 
 // findLastUnreportedEntry returns the last of record.LostEntries that none of approvals covers, or 0. A later seal may have

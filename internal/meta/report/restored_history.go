@@ -18,6 +18,9 @@ func describeRestoredHistory(state *metastate.State, partition model.PartitionID
 	}
 	history := &api.RestoredHistory{Partition: partition, Time: ToTime(record.LastSeal().Time), FirstBallot: source.Fence, LastBallot: record.Ballot}
 	history.OwnBallots = issued.Intersect(model.BallotRange{First: source.Fence, Last: record.Ballot}).Subtract(source.ListSkippedBallots())
+	if history.OwnBallots == nil { // api.RestoredHistory.IsOwnBallot takes nil for the answer of an earlier release.
+		history.OwnBallots = model.BallotRanges{}
+	}
 	if index := slices.IndexFunc(events, func(event metastate.Event) bool { return event.Ballot >= source.Fence }); index >= 0 {
 		history.Time = ToTime(events[index].Time)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -14,6 +15,9 @@ const (
 	maxApprovalCount = 64
 	// maxEarlierDetailSize bounds the keys and key ranges of all of a partition's approvals except the newest.
 	maxEarlierDetailSize = 16 << 10
+	// These end the Reason of a summary, which is the only stored sign of one.
+	summaryPrefix = "; the report listed "
+	summaryFormat = "%d keys and %d blocks, which the history has since summarized"
 )
 
 // MayHaveDroppedApprovals reports whether a history with approvalCount approvals may have dropped older ones.
@@ -88,12 +92,20 @@ func limitApprovals(approvals []Event) []Event {
 // summarizeApproval removes the keys of the loss, and replaces its blocks with one whose key range covers them all.
 func summarizeApproval(approval *Event) {
 	loss := *approval.Loss
-	approval.Reason += fmt.Sprintf("; the report listed %d keys and %d blocks, which the history has since summarized",
-		len(loss.Keys), len(loss.Blocks))
+	approval.Reason += fmt.Sprintf(summaryPrefix+summaryFormat, len(loss.Keys), len(loss.Blocks))
 	loss.Keys, loss.HasAllKeys, approval.Loss = nil, false, &loss
 	if len(loss.Blocks) > 0 {
 		loss.Blocks = []model.LostBlock{CoverBlocks(loss.Blocks[0], loss.Blocks)}
 	}
+}
+
+// CountSummarizedBlocks returns the number of approved blocks that only the key range of the first of Loss.Blocks still covers.
+func (e *Event) CountSummarizedBlocks() int {
+	var keyCount, blockCount int
+	if index := strings.LastIndex(e.Reason, summaryPrefix); index >= 0 {
+		_, _ = fmt.Sscanf(e.Reason[index+len(summaryPrefix):], summaryFormat, &keyCount, &blockCount) // Any other text leaves 0.
+	}
+	return max(blockCount-1, 0)
 }
 
 // CoverBlocks returns covering with a key range that also includes those of blocks.

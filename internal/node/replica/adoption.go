@@ -35,14 +35,17 @@ type displacedItem struct {
 	truncation *model.Truncation
 }
 
-func (r *Replica) describeDisplacedData() string {
-	return fmt.Sprintf("partition %d: this copy may hold keys of a lost table block that are not salvaged; the copy is in quarantine", r.partition)
+const displacedDataText = "this copy may hold keys of a lost table block that are not salvaged; the copy is in quarantine"
+
+// DescribeDisplacedData returns the alarm of an item with Truncation.Replaced.
+func DescribeDisplacedData(partition model.PartitionID) string {
+	return fmt.Sprintf("partition %d: %s", partition, displacedDataText)
 }
 
 // maybeQuarantineReplacedData keeps the checkpoint of source and its entries up to the decree through, if target needs them.
 func (r *Replica) maybeQuarantineReplacedData(source *entryLog, target *model.Manifest, through model.Decree) {
 	if r.needsSalvage(source, target) {
-		r.env.RaiseAlarm(r.describeDisplacedData())
+		r.env.RaiseAlarm(DescribeDisplacedData(r.partition))
 		r.truncateWithCheckpoint(source, model.Truncation{Keep: through, Replaced: true})
 	}
 }
@@ -52,7 +55,7 @@ func (r *Replica) releaseDisplacedItems() {
 	r.displaced = slices.DeleteFunc(r.displaced, func(item displacedItem) bool {
 		isWhole := r.manifestLSN == 0 && !r.damage.HasLostBlocks() && !r.deletions.HasPending()
 		return isWhole && len(transfer.ReplaceNil(item.truncation.Manifest).ListMissedApprovals(r.log.manifest)) == 0 &&
-			r.env.ReleaseQuarantine(item.lsn, item.truncation, r.describeDisplacedData())
+			r.env.ReleaseQuarantine(item.lsn, item.truncation, DescribeDisplacedData(r.partition))
 	})
 }
 

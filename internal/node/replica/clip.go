@@ -67,8 +67,8 @@ func (r *Replica) keepEntries(count int) {
 	}
 }
 
-// reportExcess raises an alarm if the log, which is about to lose everything from first on, may hold acknowledged
-// writes that the partition lacks. The alarm is lasting unless an approval is known to cover them.
+// reportExcess raises a lasting alarm if the log, which is about to lose everything from first on, may hold acknowledged
+// writes that the partition lacks.
 func (r *Replica) reportExcess(first model.Position) {
 	last := r.log.getLast()
 	_, seal := r.record.GetDecreeBound(last.Ballot)
@@ -78,13 +78,12 @@ func (r *Replica) reportExcess(first model.Position) {
 	}
 	switch {
 	case !r.record.IsVoid(last) && r.record.HasLostWrite(r.log.manifest):
-		r.env.RaiseAlarm(fmt.Sprintf("partition %d: %s", r.partition, describe("with a write of an approved loss in its tables")))
+		r.env.RaiseLastingAlarm(r.partition, describe("with a write of an approved loss in its tables"))
 	case seal.Approved && r.record.IsVoid(last) && r.precedesForcedRebuild(last.Ballot):
 		r.env.RaiseLastingAlarm(r.partition, describe(fmt.Sprintf("beyond decree %d of the approval after `salvor meta rebuild`", seal.Position.Decree)))
 	case seal.Approved && r.record.IsVoid(last):
 		// A copy's committed point lags, so any entry beyond an approval may have been acknowledged.
-		cause := fmt.Sprintf("beyond decree %d of an approved loss", seal.Position.Decree)
-		r.env.RaiseAlarm(fmt.Sprintf("partition %d: %s", r.partition, describe(cause)))
+		r.env.RaiseLastingAlarm(r.partition, describe(fmt.Sprintf("beyond decree %d of an approved loss", seal.Position.Decree)))
 	case r.record.IsVoid(r.GetCommitted()):
 		r.env.RaiseLastingAlarm(r.partition, describe(fmt.Sprintf(
 			"beyond decree %d of a proven recovery, but its log has lost records and may be wrong about that", seal.Position.Decree)))

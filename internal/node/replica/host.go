@@ -56,9 +56,9 @@ type Host interface {
 	// HasLostHolders reports whether the node has had neither a lease nor enough mark holders for model.HolderPingTimeout.
 	HasLostHolders() bool
 
-	// RaiseAlarm reports, until the run ends, a refused entry or the extent of an approved loss.
+	// RaiseAlarm reports, until the run ends, a refused entry or a copy that awaits a salvage.
 	RaiseAlarm(text string)
-	// RaiseLastingAlarm reports, across restarts, entries in quarantine that may be an unapproved loss.
+	// RaiseLastingAlarm reports, across restarts, writes in quarantine that the partition may lack.
 	RaiseLastingAlarm(partition model.PartitionID, text string)
 	// StoreContradiction has the partition stopped, and calls done once a restart would not forget found.
 	StoreContradiction(found *model.Contradiction, done func())

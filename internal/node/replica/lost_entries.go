@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -59,6 +60,10 @@ func (r *Replica) replaceLostEntries() {
 	if isChanged {
 		log.recomputeSizes()
 		r.resetIndexes()
+		if count := len(r.lostWrites); count > 0 {
+			r.env.RaiseLastingAlarm(r.partition, fmt.Sprintf("this copy had %d intact writes of an approved loss, in decrees %d to %d; they are in quarantine",
+				count, r.lostWrites[0].entry.Decree, r.lostWrites[count-1].entry.Decree))
+		}
 		r.quarantineLostWrites()
 	}
 }

@@ -65,7 +65,7 @@ func (r *Replica) maybeDeleteRetiredCopy() {
 		r.isDeleted = true
 		mayHoldDeletedKeys := r.hasMissedApproval(&r.log) || r.replaced != nil && r.hasMissedApproval(&r.replaced.entryLog)
 		if mayHoldDeletedKeys {
-			r.env.RaiseAlarm(r.describeDisplacedData())
+			r.env.RaiseLastingAlarm(r.partition, displacedDataText)
 		}
 		r.discardLog(model.Truncation{Retired: !mayHoldDeletedKeys})
 		r.env.ScheduleChanges(r)

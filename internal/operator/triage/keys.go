@@ -194,7 +194,7 @@ func matchRestoredHistory(history *api.RestoredHistory, receipt *api.Point) Matc
 	if receipt == nil {
 		return MatchPartition
 	}
-	if history.OwnBallots.Contains(receipt.Ballot) {
+	if history.IsOwnBallot(receipt.Ballot) {
 		return MatchNone
 	}
 	index := slices.IndexFunc(history.Seals, func(seal api.RestoredSeal) bool { return seal.Fence > receipt.Ballot })

@@ -21,6 +21,12 @@ func GetNoticePath(notice *model.Notice) string {
 	return path.Join(directory, fmt.Sprintf("p%d-%016x%s", notice.Partition, xxh3.Hash(model.Append(nil, notice)), noticeSuffix))
 }
 
+// GetNoticePartition returns the partition in a result of GetNoticePath, or 0 for any other path.
+func GetNoticePartition(filePath string) (partition model.PartitionID) {
+	_, _ = fmt.Sscanf(path.Base(filePath), "p%d-", &partition)
+	return partition
+}
+
 // WriteNotice durably stores notice.
 func WriteNotice(fileSystem vfs.FS, notice *model.Notice) error {
 	if err := fileSystem.MakeDirectory(directory); err != nil {

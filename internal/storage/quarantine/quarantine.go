@@ -64,9 +64,9 @@ func ListAll(fileSystem vfs.FS) ([]string, error) {
 	return listFiles(fileSystem, func(name string) bool { return IsName(name) || strings.HasSuffix(name, noticeSuffix) })
 }
 
-// Repair verifies a file of ListAll, and rewrites it if one of its two copies is damaged.
+// Repair verifies a file of ListAll, and rewrites it if it has damaged sectors.
 func Repair(fileSystem vfs.FS, name string) (isRepaired bool, err error) {
-	content, degraded, err := vfs.ReadMirrored(fileSystem, path.Join(directory, name))
+	content, degraded, err := vfs.ReadMergedMirror(fileSystem, path.Join(directory, name))
 	if err == nil && degraded {
 		err = vfs.WriteMirrored(fileSystem, path.Join(directory, name), content)
 	}
@@ -98,12 +98,12 @@ func Write(fileSystem vfs.FS, name string, data *model.Quarantined) error {
 	return vfs.WriteMirrored(fileSystem, path.Join(directory, name), model.Append([]byte{formatVersion}, data))
 }
 
-// Read returns an item. If degraded is set, one of its two copies is damaged.
+// Read returns an item. If degraded is set, it has damaged sectors.
 func Read(fileSystem vfs.FS, name string) (data *model.Quarantined, degraded bool, err error) {
 	if name != path.Base(name) {
 		return nil, false, fmt.Errorf("quarantine item name %q is invalid", name)
 	}
-	content, degraded, err := vfs.ReadMirrored(fileSystem, path.Join(directory, name))
+	content, degraded, err := vfs.ReadMergedMirror(fileSystem, path.Join(directory, name))
 	if err != nil {
 		return nil, false, fmt.Errorf("quarantine item %q: %w", name, err)
 	}

@@ -175,7 +175,13 @@ func readMirrorCopy(file File, name string, offset, length int64) (mirrorCopy, e
 		return mirrorCopy{damage: err}, nil
 	case err != nil:
 		return mirrorCopy{}, err
-	case length < mirrorHeaderSize || binary.LittleEndian.Uint64(encoded) != computeMirrorChecksum(name, encoded):
+	}
+	return decodeMirrorCopy(name, encoded, offset)
+}
+
+func decodeMirrorCopy(name string, encoded []byte, offset int64) (mirrorCopy, error) {
+	length := int64(len(encoded))
+	if length < mirrorHeaderSize || binary.LittleEndian.Uint64(encoded) != computeMirrorChecksum(name, encoded) {
 		return mirrorCopy{damage: fmt.Errorf("checksum mismatch in the copy at offset %d", offset)}, nil
 	}
 	version, dataLength := binary.LittleEndian.Uint32(encoded[8:]), int64(binary.LittleEndian.Uint32(encoded[12:]))

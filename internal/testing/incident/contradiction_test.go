@@ -135,6 +135,9 @@ func TestIncident65EarlierApprovalCoversNoLaterLoss(t *testing.T) {
 		s.approveLoss(0, s.requireUnproven(s.b, s.c).Loss)
 		s.startNodes(s.b, s.c)
 		s.waitUntilHealthy()
+		for _, item := range s.listQuarantine() { // This ends the alarms of the first loss.
+			require.NoError(s.t, s.purgeItem(item.Node, item.Name))
+		}
 		lost := s.loseWritesOnTwoDisks()
 		require.True(s.t, s.GetRecord(0).LastSeal().Approved, "the seal subsumes that of the approval")
 		s.startNodes(s.c)

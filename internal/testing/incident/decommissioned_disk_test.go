@@ -10,6 +10,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/quarantine"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -100,7 +101,8 @@ func TestDamagedQuarantineItemKeepsItsTables(t *testing.T) {
 		s.waitForIdleDisks()
 		s.stopNodes(s.a)
 		intact := s.readTree(s.a)
-		s.writeTree(s.a, intact.replaceSubtree("quarantine", fileTree{"quarantine/" + s.listFiles(s.a, "quarantine")[0]: nil}))
+		names := slices.DeleteFunc(s.listFiles(s.a, "quarantine"), func(name string) bool { return !quarantine.IsName(name) })
+		s.writeTree(s.a, intact.replaceSubtree("quarantine", fileTree{"quarantine/" + names[0]: nil}))
 		// As a member again, a deletes the tables that nothing names.
 		_, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(struct{}, error)) {
 			leader.Recommission(getNames(s.a), func(err error) { done(struct{}{}, err) })

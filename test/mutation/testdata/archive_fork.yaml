@@ -25,7 +25,7 @@
   test: TestArchiveOfAnotherHistoryIsNoSurvivor
 - name: skipped_terms_are_at_risk
   file: operator/triage/keys.go
-  text: 'history.OwnBallots.Contains(receipt.Ballot)'
+  text: 'history.IsOwnBallot(receipt.Ballot)'
   replacement: 'history.FirstBallot <= receipt.Ballot'
   package: testing/incident
   test: TestRebuiltClusterMatchesWritesOfALaterRestore

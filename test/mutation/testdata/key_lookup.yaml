@@ -42,8 +42,8 @@
   test: TestRestoreIgnoresALaterBlockApproval
 - name: missing_report_compares_blocks
   file: meta/report/missing_reports.go
-  text: '!block.IsIn(reportedBlocks)'
-  replacement: 'len(record.AcceptedBlocks) > len(reportedBlocks)'
+  text: 'block.IsIn(reportedBlocks)'
+  replacement: 'len(record.AcceptedBlocks) <= len(reportedBlocks)'
   package: meta/report
   test: TestRecordBoundsTheApprovalsThatItsHistoryLacks
 - name: silent_server_gives_no_report_of_decrees

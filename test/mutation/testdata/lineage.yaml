@@ -126,8 +126,8 @@
   test: TestPromiseOfALostLeadershipIsVoid
 - name: lineage_covered_writes_keep_their_alarm
   file: node/replica/clip.go
-  text: 'r.precedesForcedRebuild(last.Ballot)'
-  replacement: 'false'
+  text: 'RaiseLastingAlarm(r.partition, describe(fmt.Sprintf("beyond decree %d of the approval'
+  replacement: 'RaiseAlarm(describe(fmt.Sprintf("beyond decree %d of the approval'
   package: testing/incident
   test: TestGoneNodeThatReturnsAfterTheApprovalKeepsItsAlarm
 - name: lineage_replaced_service_stores_no_marker

@@ -34,3 +34,21 @@
   replacement: 'slices.ContainsFunc(evidence.LaterWrites[:0], r.includesResend)'
   package: ../test/process
   test: TestLostTransactionsAreReplayedOnceOrListed
+- name: purge_keeps_the_alarm_of_a_further_item
+  file: node/quarantine_purge.go
+  text: 'delete(isEmptied, quarantine.GetPartition(name))'
+  replacement: ''
+  package: testing/incident
+  test: TestAlarmOfLostWritesLastsUntilTheirLastItemIsPurged
+- name: returned_entry_raises_an_alarm
+  file: node/replica/lost_entries.go
+  text: 'count > 0 {'
+  replacement: 'count < 0 {'
+  package: testing/incident
+  test: TestAlarmOfLostWritesLastsUntilTheirLastItemIsPurged
+- name: summary_covers_no_block_from_before_a_rebuild
+  file: meta/report/missing_reports.go
+  text: 'block.File.Ballot < completeSince'
+  replacement: 'false'
+  package: meta/report
+  test: TestSummarizedApprovalIsNoMissingReport
