@@ -167,7 +167,8 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 	follower := r.primary.followers[index]
 	follower.isNewCopy = follower.isNewCopy || !follower.hasAcknowledged && ack.Received == 0
 	follower.hasAcknowledged = true
-	if ack.Prepared > follower.prepared || ack.Check > follower.check {
+	// A follower echoes checks even while it discards entries, so steady reads must not postpone its probe or its suspicion.
+	if ack.Prepared > follower.prepared || ack.Check > follower.check && follower.prepared >= r.prepared {
 		follower.advancedAt = r.env.Now()
 	}
 	wasCurrent := follower.isAwaited() && follower.prepared >= r.committed
