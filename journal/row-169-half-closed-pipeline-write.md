@@ -23,7 +23,9 @@ only 55,000 to 60,000 of its 200,000 writes ran. With the 0.4 s all of them run,
 A loader that half-closes over 0.5 s before its last write starts gets `TRYAGAIN` for the rest, which can include the 32 MiB that were read ahead.
 `valkey-cli --pipe` took 1.67 to 2.00 s for 200,000 writes, against 1.64 to 1.77 s, in four alternating runs on a busy machine.
 
-**Still open.** A FIN stays hidden behind more input than the node may read ahead (`TestHalfCloseWithoutMemoryToReadAhead`). No node with bounded
+## Without memory to read ahead
+
+A FIN stays hidden behind more input than the node may read ahead. No node with bounded
 memory can see it:
 
 1. Let the node hold at most M bytes of a connection's input, its receive buffer included. A write W waits at the head of that input.
@@ -32,10 +34,9 @@ memory can see it:
 4. The node therefore treats both alike. If it starts W, it breaks the bound for A. If it refuses W, a failover fails the writes of every large load, and
    so does any delay of 0.5 s. If it waits, nothing ever frees the memory.
 
-The node starts W. Client A can still read the reply, so the history is linearizable. A closed socket answers a reply with a reset, which needs no window.
-
 A smaller gap remains. While input leaves the receive buffer within 0.4 s, the time that it spent in the client's send buffer is not counted.
 
-**A withdrawn fix.** The other choice in step 4 was built: no write started behind a full receive buffer until a read-ahead had reached the end of the input.
+**Fix.** The node refuses W: no late write starts behind a full receive buffer until a read-ahead has reached the end of the input.
 `redis-cli --pipe` then sent 200,000 writes (200 MB) while another node was paused for 2 s. In three runs 0, 69,712 and 0 got `TRYAGAIN`, and none without the change.
-An ordinary failover thus failed a third of a load, while five runs on real processes did not reproduce the late write. The change was reverted.
+For that cost the fix was once reverted. An independent test of the stated limits then replaced 49 or 50 of 50 newer values in every round, with a send buffer of 100 MB, so it was restored.
+That test now replaces none. `TestHalfCloseWithoutMemoryToReadAhead`, `TestLateWriteIsRefusedWithoutMemoryToReadAhead` and two mutants cover it.

@@ -92,4 +92,4 @@ The onset of row 441 does not show in every run of real processes, so `TestOnset
 **The test of slow disks** required 20 writes/s from the 10th to the 30th second, although the gaps of row 441 recur. One run on overloaded cores had 9, with two gaps of about 7 s.
 One of them was a single sync of 6.7 s, which fits the creation of a segment of 8 MiB. Smaller segments were not tried, because the spares are also the reserve of a full disk.
 A version with 70 s of overload that took its best 20 s (3cb42c58) was weaker, and was withdrawn. Twelve runs of it had 34 to 51 writes/s in every window, and two runs without `LogLimit` had 0.
-The test has its original timing and rate. Gaps of 3 to 7.5 s without any success count as the known symptom, up to 15 s in all, and the rate must hold outside them. That is still less strict than before.
+It then excused gaps of up to 15 s in all. Since [their cause was removed](row-2003-commit-waits-for-spares.md), it has its original check again.
