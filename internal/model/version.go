@@ -39,6 +39,8 @@ const (
 	PendingRestoreVersion ClusterVersion = 5
 	// MountCheckVersion permits wire.TaskPutNonce and wire.TaskFindNonce.
 	MountCheckVersion ClusterVersion = 5
+	// ClockJumpVersion permits wire.TimeReport.Correction.
+	ClockJumpVersion ClusterVersion = 5
 	// ArchiveBacklogVersion permits the revision in a batch, and the messages and log records about unarchived entries.
 	ArchiveBacklogVersion ClusterVersion = 4
 	// ConfirmedLogVersion permits the messages and files with which nodes hold and confirm the metadata log.

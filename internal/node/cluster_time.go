@@ -106,14 +106,18 @@ func (s *timeState) measureDrift(elapsed, offset time.Duration) time.Duration {
 
 // GetWallTime replaces a wrong wall clock by the median one. Restores and loss reports select entries by this time.
 func (h replicaHost) GetWallTime() int64 {
-	state, own := &h.time, time.Duration(h.driver.GetWallTime())
+	return h.correctWallTime(time.Duration(h.driver.GetWallTime()))
+}
+
+func (n *Node) correctWallTime(own time.Duration) int64 {
+	state := &n.time
 	base, baseAt := state.renewal-state.lead, state.renewalSentAt
 	if state.renewal == 0 {
 		if base, baseAt = state.provisional, state.provisionalAt; base == 0 {
 			return int64(own)
 		}
 	}
-	elapsed := h.driver.Now() - baseAt
+	elapsed := n.driver.Now() - baseAt
 	median := time.Duration(base)*time.Millisecond + elapsed
 	if (own - median).Abs() > maxWallClockError+elapsed/100*model.MaxClockDriftPercent {
 		return int64(median)
@@ -224,5 +228,9 @@ func (n *Node) releaseTimeWaiters() {
 }
 
 func (n *Node) newTimeReport() wire.TimeReport {
-	return wire.TimeReport{WallTime: n.driver.GetWallTime(), Awaited: n.time.awaited}
+	report := wire.TimeReport{WallTime: n.driver.GetWallTime(), Awaited: n.time.awaited}
+	if n.time.renewal != 0 && n.identity.current.Definition.HasVersion(model.ClockJumpVersion) {
+		report.Correction = n.correctWallTime(time.Duration(report.WallTime)) - report.WallTime
+	}
+	return report
 }

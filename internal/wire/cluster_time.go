@@ -10,6 +10,9 @@ type TimeReport struct {
 	WallTime int64
 	// Awaited is the lowest expiry that the node needs the committed time to pass, or 0.
 	Awaited model.ClusterTime
+	// Correction is the nanoseconds by which the last renewal's time, continued by the monotonic clock, is ahead of WallTime.
+	// It is 0 while the two agree. It needs model.ClockJumpVersion.
+	Correction int64
 }
 
 // TimeAssignment is the part of an Assignment that concerns the cluster time.

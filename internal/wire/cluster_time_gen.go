@@ -123,14 +123,15 @@ func (z *TimeAssignment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TimeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.WallTime)
 	o, err = z.Awaited.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Awaited")
 		return
 	}
+	o = msgp.AppendInt64(o, z.Correction)
 	return
 }
 
@@ -159,6 +160,14 @@ func (z *TimeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Correction, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Correction")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -173,6 +182,6 @@ func (z *TimeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TimeReport) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + z.Awaited.Msgsize()
+	s = 1 + msgp.Int64Size + z.Awaited.Msgsize() + msgp.Int64Size
 	return
 }

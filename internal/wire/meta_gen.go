@@ -959,14 +959,15 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.Time.WallTime)
 	o, err = z.Time.Awaited.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Time", "Awaited")
 		return
 	}
+	o = msgp.AppendInt64(o, z.Time.Correction)
 	if z.Disk == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -1248,6 +1249,14 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0007--; zb0007 == 0 {
 				break
 			}
+			z.Time.Correction, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time", "Correction")
+				return
+			}
+			if zb0007--; zb0007 == 0 {
+				break
+			}
 			for ; zb0007 > 0; zb0007-- {
 				bts, err = model.SkipZeroField(bts)
 				if err != nil {
@@ -1327,7 +1336,7 @@ func (z *Heartbeat) Msgsize() (s int) {
 	for za0004 := range z.Donations {
 		s += z.Donations[za0004].Msgsize()
 	}
-	s += 1 + msgp.Int64Size + z.Time.Awaited.Msgsize()
+	s += 1 + msgp.Int64Size + z.Time.Awaited.Msgsize() + msgp.Int64Size
 	if z.Disk == nil {
 		s += msgp.NilSize
 	} else {

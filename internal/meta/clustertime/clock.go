@@ -1,7 +1,7 @@
 // Package clustertime derives the time that a metadata leader commits from the wall clocks of the nodes.
 //
 // The clock runs with the leader's monotonic clock, within the bounds on which the wall clocks agree. No single wall
-// clock moves it. It is a pure state machine.
+// clock moves it, and neither does a jump of all of them. It is a pure state machine.
 package clustertime
 
 import (
@@ -39,6 +39,10 @@ type Clock struct {
 	// isAgreed is set once offset has been confirmed by two wall clocks. Until then it is only a lower bound.
 	isAgreed   bool
 	aheadCount int
+	// jump is how far the wall clocks have jumped from offset, or 0. Their later readings count without it.
+	jump time.Duration
+	// isCorroborated is set once two votes have been within Tolerance of an agreed offset. The median of three need not be near another.
+	isCorroborated bool
 }
 
 // NoteCommitted keeps the clock running from committed, whatever the wall clocks show later.
@@ -111,6 +115,10 @@ func (c *Clock) Update(votes []Offset, own Offset) {
 		return
 	}
 	lower, upper := GetMedians(votes)
+	if c.isCorroborated {
+		c.jump = measureJump(c.offset, c.jump, lower, upper)
+	}
+	lower, upper, own = lower-c.jump, upper-c.jump, own-c.jump
 	c.upper = upper
 	if c.aheadCount++; c.offset <= upper {
 		c.aheadCount = 0
@@ -124,4 +132,5 @@ func (c *Clock) Update(votes []Offset, own Offset) {
 	case c.aheadCount >= maxAheadCount:
 		c.offset, c.aheadCount = max(upper, min(own, c.offset-maxDriftStep)), 0
 	}
+	c.isCorroborated = c.isCorroborated || c.isAgreed && countCloseVotes(votes, c.offset+c.jump) >= 2
 }

@@ -39,6 +39,8 @@ type Keeper struct {
 	// readings holds each node's last reported wall clock, and offsets the last one that was certainly not late. An offset
 	// is a vote, so it ends when its node is down or a later reading contradicts it.
 	readings, offsets map[model.NodeID]Offset
+	// corrections holds the wire.TimeReport.Correction of each offset.
+	corrections map[model.NodeID]time.Duration
 	// memberReadings is indexed by name. needsMemberClocks is set while the racks' votes are not decisive.
 	memberReadings    map[string]memberReading
 	needsMemberClocks bool
@@ -54,6 +56,7 @@ func NewKeeper(view *leadership.View, proposals *proposal.Queue, nodes *liveness
 	return &Keeper{
 		View: view, proposals: proposals, nodes: nodes, outbox: outbox, readings: map[model.NodeID]Offset{},
 		offsets: map[model.NodeID]Offset{}, memberReadings: map[string]memberReading{}, sentRenewals: map[model.NodeID]sentRenewals{},
+		corrections: map[model.NodeID]time.Duration{},
 	}
 }
 
@@ -87,6 +90,7 @@ func (k *Keeper) HandleTimeReport(session *liveness.Session, report wire.TimeRep
 	}
 	if report.WallTime != 0 && isRecent {
 		k.offsets[session.GetNode()] = k.readings[session.GetNode()]
+		k.corrections[session.GetNode()] = time.Duration(report.Correction)
 	} else if (k.readings[session.GetNode()] - k.offsets[session.GetNode()]).Abs() > Tolerance {
 		delete(k.offsets, session.GetNode())
 	}
@@ -110,6 +114,9 @@ func (k *Keeper) AdvanceClusterTime() {
 		maps.DeleteFunc(k.offsets, func(node model.NodeID, _ Offset) bool { return !k.nodes.GetSession(node).IsLive() })
 		own := k.getOwnOffset()
 		votes := k.listClockVotes(own)
+		if !k.clock.IsAgreed() {
+			k.clock.inheritJump(votes, k.findContinuedOffset())
+		}
 		k.clock.Update(votes, own)
 		if len(votes) < 2 {
 			votes = append(votes, own)

@@ -22,3 +22,15 @@
   replacement: 'false &&'
   package: testing/incident
   test: TestRestoreBeforeAJumpAheadKeepsTheKeysThatTheJumpHasExpired
+- name: cluster_time_ignores_a_jump
+  file: meta/clustertime/clock.go
+  text: 'c.jump = measureJump(c.offset, c.jump, lower, upper)'
+  replacement: 'c.jump = 0'
+  package: testing/incident
+  test: TestJumpOfAllClocksInARunningClusterDeletesNothing
+- name: new_leader_inherits_a_jump
+  file: meta/clustertime/keeper.go
+  text: 'k.findContinuedOffset()'
+  replacement: 'nil'
+  package: testing/incident
+  test: TestJumpOfAllClocksInARunningClusterDeletesNothing

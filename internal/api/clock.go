@@ -1,0 +1,10 @@
+package api
+
+// PathConfirmClock makes the cluster time follow a jump of the wall clocks. It returns ClockJump.
+const PathConfirmClock = "/v1/clock/confirm"
+
+// ClockJump is the jump of the wall clocks that an operator has confirmed.
+type ClockJump struct {
+	// Seconds is negative for a jump back, and 0 if there was no jump.
+	Seconds float64 `json:"jump_seconds"`
+}

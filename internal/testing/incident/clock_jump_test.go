@@ -1,0 +1,97 @@
+package incident
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+)
+
+// shiftAndConfirmClocks makes every wall clock jump, and runs `salvor clock confirm`.
+func (s *scenario) shiftAndConfirmClocks(offset time.Duration) {
+	s.t.Helper()
+	s.Run(observationPeriod)
+	s.ShiftAllWallClocks(offset)
+	s.confirmClockJump(offset)
+}
+
+func (s *scenario) confirmClockJump(expected time.Duration) {
+	s.t.Helper()
+	s.waitForCondition(api.ConditionClockJumped, api.SubjectCluster)
+	s.Run(time.Second)
+	jump, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.ClockJump, error)) { done(leader.ConfirmClockJump()) })
+	require.NoError(s.t, err)
+	require.InDelta(s.t, expected.Seconds(), jump.Seconds, 3)
+}
+
+func (s *scenario) hasClockCondition() bool {
+	return slices.ContainsFunc(s.GetLeader().GetStatus().Conditions, func(condition api.Condition) bool {
+		return condition.Kind == api.ConditionClockJumped || condition.Kind == api.ConditionClockWrong
+	})
+}
+
+func TestJumpOfAllClocksInARunningClusterDeletesNothing(t *testing.T) {
+	variants := map[string]func(*scenario){
+		"no fault":          func(*scenario) {},
+		"election":          func(s *scenario) { s.DeposeLeader(0); s.Run(time.Second); s.ElectLeader() },
+		"every node starts": func(s *scenario) { s.cutPower(s.Nodes...); s.startNodes(s.Nodes...) },
+		"second jump":       func(s *scenario) { s.ShiftAllWallClocks(year); s.Run(observationPeriod); s.ShiftAllWallClocks(-year) },
+	}
+	runVariants(t, sim.Options{}, variants, func(s *scenario, inject func(*scenario)) {
+		lasting := s.writeExpiringKey(time.Hour)
+		s.Run(observationPeriod)
+		s.ShiftAllWallClocks(year)
+		inject(s)
+		s.Run(observationPeriod)
+		s.waitUntilHealthy()
+		s.waitForCondition(api.ConditionClockJumped, api.SubjectCluster)
+		brief := s.writeExpiringKey(time.Second)
+		s.flushAllEntries()
+		s.Run(2 * observationPeriod)
+		s.requireValues(lasting)
+		s.requireAbsent(brief)
+
+		s.ShiftAllWallClocks(-year)
+		s.Run(observationPeriod)
+		require.False(s.t, s.hasClockCondition())
+		s.requireValues(lasting)
+	})
+}
+
+func TestConfirmedJumpExpiresKeys(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		due, later := s.writeExpiringKey(time.Hour), s.writeExpiringKey(3*time.Hour)
+		s.shiftAndConfirmClocks(2 * time.Hour)
+		s.Run(observationPeriod)
+		s.DeposeLeader(0)
+		s.ElectLeader()
+		s.Run(observationPeriod)
+		require.False(s.t, s.hasClockCondition())
+		s.requireAbsent(due)
+		s.requireValues(later)
+	})
+}
+
+// Each period has a single write, so the times alone would not show the jump.
+func TestRestoreIsExactAfterJumpsOfTheClocksInARunningCluster(t *testing.T) {
+	variants := map[string]time.Duration{"ahead": 20 * time.Second, "behind": -20 * time.Second, "year ahead": year, "year behind": -year}
+	runVariants(t, sim.Options{Configure: configureArchive}, variants, func(s *scenario, offset time.Duration) {
+		history := &clockHistory{}
+		for _, shift := range []time.Duration{0, offset, -offset} {
+			s.ShiftAllWallClocks(shift)
+			history.writes = append(history.writes, s.writeKey())
+			s.Run(15 * time.Second)
+			history.probes = append(history.probes, restoreProbe{s.GetTrueWallTime(), len(history.writes)})
+			s.Run(15 * time.Second)
+		}
+		require.NoError(s.t, s.SyncArchive())
+		for _, probe := range history.probes {
+			require.True(s.t, history.isExact(probe, s.planRestore(probe.time).Partitions[0].Position), "after %d writes", probe.writeCount)
+		}
+	})
+}
