@@ -188,7 +188,7 @@ func (l *Leader) tick() {
 	l.marks.StopRefutedPartitions(l.executor.StopRefutedPartitions)
 	l.executor.ResumeProvenPartitions()
 	if l.partitions.MaybeSaveProgress() {
-		l.nodes.TickSilences(l.clock.ToWallTime)
+		l.nodes.TickSilences(l.clock.ToWallTime, l.clock.IsAgreed())
 	}
 }
 

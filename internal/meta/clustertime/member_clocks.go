@@ -23,7 +23,9 @@ type memberReading struct {
 }
 
 // NeedsMemberClocks reports whether the driver must call HandleMemberClock, several times in each memberReadingLifetime.
-func (k *Keeper) NeedsMemberClocks() bool { return k.needsMemberClocks }
+func (k *Keeper) NeedsMemberClocks() bool {
+	return k.needsMemberClocks || len(k.readings) == 0 && k.hasMembersOnTwoMachines()
+}
 
 // HandleMemberClock records that the wall clock of the named member, which may be this one, showed wallTime (Unix nanoseconds) after requestedAt.
 func (k *Keeper) HandleMemberClock(name string, wallTime int64, requestedAt time.Duration) {

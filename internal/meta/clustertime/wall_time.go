@@ -3,6 +3,7 @@ package clustertime
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -62,9 +63,20 @@ func (k *Keeper) GetCorrectedWallTime() int64 {
 }
 
 // GetLatestWallTime bounds the times of lost writes. The clocks that outvote the leader's may have become slow since those writes.
+// Until the clocks agree, as while no node runs, the members' count too.
 func (k *Keeper) GetLatestWallTime() int64 {
-	return max(k.Driver.GetWallTime(), k.GetCorrectedWallTime())
+	latest := max(k.Driver.GetWallTime(), k.GetCorrectedWallTime())
+	if k.clock.IsAgreed() {
+		return latest
+	} else if members := k.listMemberClocks(math.MaxInt64); len(members) > 0 {
+		_, upper := GetMedians(members)
+		return max(latest, int64(k.Driver.Now()+upper))
+	}
+	return latest
 }
+
+// IsAgreed reports whether two wall clocks have confirmed the time of this leadership.
+func (k *Keeper) IsAgreed() bool { return k.clock.IsAgreed() }
 
 func (k *Keeper) getOwnOffset() Offset {
 	return time.Duration(k.Driver.GetWallTime()) - k.Driver.Now()

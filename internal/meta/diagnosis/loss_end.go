@@ -3,12 +3,16 @@ package diagnosis
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/meta/planner"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
+
+// maxClockSkew is how far the times of two processes may be out of order although no clock has jumped.
+const maxClockSkew = int64(3 * time.Second)
 
 // CompleteLoss adds to loss the times and the estimates that only the leader can tell.
 func (s *Surveyor) CompleteLoss(record *model.Record, decision *recovery.Decision) *metastate.StoredLoss {
@@ -30,6 +34,10 @@ func (s *Surveyor) CompleteLoss(record *model.Record, decision *recovery.Decisio
 		}
 	}
 	loss.ToTime = cmp.Or(loss.ToTime, s.clock.GetLatestWallTime())
+	if loss.FromTime > loss.ToTime+maxClockSkew { // Either time is of wrong clocks, so neither bounds the writes.
+		loss.FromTime, loss.ToTime = 0, max(loss.FromTime, s.clock.GetLatestWallTime())
+		loss.LikelyToTime = loss.ToTime
+	}
 	return &loss
 }
 

@@ -15,6 +15,9 @@ type silenceState struct {
 	// watched is the oldest run that this leader has seen and that may still lack its Silence. proposed is the last run
 	// for which it has proposed one.
 	watched, proposed model.RunID
+	// uncheckedAt is the isolation time of proposed while its Silence has the date of wall clocks that had not agreed, and otherwise 0.
+	uncheckedAt   time.Duration
+	uncheckedTime int64
 }
 
 // expiredTimeout is a former isolation timeout, which no renewal after grantedUntil has granted.
@@ -39,16 +42,25 @@ func (t *Tracker) GetIsolationTime(session *Session, run model.RunID) time.Durat
 	return planner.AddDrift(contact, timeout)
 }
 
-// TickSilences proposes a Silence for each run whose isolation timeout has passed.
-func (t *Tracker) TickSilences(toWallTime func(time.Duration) int64) {
+// TickSilences proposes a Silence for each run whose isolation timeout has passed. Once isClockAgreed, it postpones those
+// that a slow clock has dated.
+func (t *Tracker) TickSilences(toWallTime func(time.Duration) int64, isClockAgreed bool) {
 	for _, session := range t.sessions {
 		state := &session.silence
+		if isClockAgreed && state.uncheckedAt != 0 {
+			if checked := toWallTime(state.uncheckedAt); state.proposed != 0 && checked > state.uncheckedTime+int64(time.Second) {
+				t.proposals.Next.Silences = append(t.proposals.Next.Silences, model.Silence{Node: session.node, Run: state.proposed, Time: checked})
+			}
+			state.uncheckedAt = 0
+		}
 		if run := state.watched; run != 0 && run != state.proposed && t.State.GetNode(session.node).FindSilence(run) == 0 {
 			isolatedAt := t.GetIsolationTime(session, run)
 			if t.Now() < isolatedAt {
 				continue
 			}
-			state.proposed = run
+			if state.proposed, state.uncheckedAt = run, 0; !isClockAgreed {
+				state.uncheckedAt, state.uncheckedTime = isolatedAt, toWallTime(isolatedAt)
+			}
 			t.proposals.Next.Silences = append(t.proposals.Next.Silences, model.Silence{Node: session.node, Run: run, Time: toWallTime(isolatedAt)})
 		}
 		state.watched = t.GetRun(session.node)

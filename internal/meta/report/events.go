@@ -41,9 +41,10 @@ func (r Reporter) ListEvents(query api.EventQuery) api.EventPage {
 		if missing != nil && (missing.Before.IsZero() || missing.Before.After(query.Since)) {
 			page.MissingReports = append(page.MissingReports, *missing)
 		}
+		earlierCount := countEventsBefore(history, query.Since)
 		for index := range history {
 			event, eventTime := &history[index], ToTime(history[index].Time)
-			if eventTime.Before(query.Since) {
+			if eventTime.Before(query.Since) && (index < earlierCount || event.Kind != metastate.EventApproval) {
 				continue
 			}
 			if event.Kind == metastate.EventApproval {

@@ -34,3 +34,27 @@
   replacement: 'nil'
   package: testing/incident
   test: TestJumpOfAllClocksInARunningClusterDeletesNothing
+- name: silence_is_dated_again_by_agreed_clocks
+  file: meta/liveness/isolation.go
+  text: 'isClockAgreed && state.uncheckedAt != 0'
+  replacement: 'false'
+  package: testing/incident
+  test: TestSlowClockOfOneLeaderEndsNoLossWindow
+- name: members_bound_the_time_without_nodes
+  file: meta/clustertime/wall_time.go
+  text: 'return max(latest, int64(k.Driver.Now()+upper))'
+  replacement: 'return min(latest, int64(k.Driver.Now()+upper))'
+  package: testing/incident
+  test: TestSlowClockOfOneLeaderEndsNoLossWindow
+- name: reversed_loss_window_bounds_nothing
+  file: meta/diagnosis/loss_end.go
+  text: 'loss.FromTime > loss.ToTime+maxClockSkew'
+  replacement: 'false'
+  package: testing/incident
+  test: TestLossWindowIgnoresTheTimeOfAWriteUnderClocksThatWereAhead
+- name: since_keeps_a_misdated_approval
+  file: meta/report/event_order.go
+  text: 'event.Time >= highest-maxEventSkew &&'
+  replacement: ''
+  package: testing/incident
+  test: TestApprovalUnderClocksThatAreBehindIsListedSinceItsWrites
