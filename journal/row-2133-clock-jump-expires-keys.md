@@ -13,10 +13,13 @@ its wall clock, from which a new leader inherits the jump. `salvor clock confirm
 A jump across a start of everything cannot be told from an outage. For that case, `restore --time` refuses an archive whose cluster time is in the future, and `--cluster-time` chooses.
 No object tells whether the lead arose before the restore point, once the batches are deleted.
 
-**Wrong guesses.** Holding from the first agreement: the median of three clocks that all differ counts as agreed, and was then held against the first two that did agree.
+The ignored clocks can be the right ones. So nodes mark such a period in the archive, and delete the marker only if the clocks return. A restore to a marked time asks which clock is meant.
+
+**Wrong guesses.** The first version had no markers. In a rerun of row 2132 it restored 500 of 1,600 keys without an error, as it does if the leader's first agreement falls into the jump.
+Holding from the first agreement: the median of three clocks that all differ counts as agreed, and was then held against the first two that did agree.
 Letting nodes vote with the time that they got from the leader: each renewal would add its delay.
 
 **Tests.** `TestJumpOfAllClocksInARunningClusterDeletesNothing`, `TestRestoreIsExactAfterJumpsOfTheClocksInARunningCluster`, `TestRestoreBeforeAJumpAheadKeepsTheKeysThatTheJumpHasExpired`.
 Two older tests that let time pass by a jump now confirm it.
 
-**Cost.** A cluster that starts with most clocks wrong needs `clock confirm` after their correction. The inheritance needs cluster version 5.
+**Cost.** A cluster that starts with most clocks wrong needs `clock confirm` after their correction. Ignoring a jump needs cluster version 5.

@@ -47,7 +47,9 @@ type timeState struct {
 	// agreementDeadline is 0 before the run's first renewal.
 	agreementDeadline time.Duration
 	// lead is how far renewal was ahead of the median wall clock, and lag how far it was behind the upper median.
-	lead, lag   model.ClusterTime
+	lead, lag model.ClusterTime
+	// jump is the wire.TimeAssignment.Jump of that renewal.
+	jump        int64
 	minEstimate model.ClusterTime
 	waiters     []timeWaiter
 	// awaited is the lowest expiry of a waiter that received has not passed, or 0.
@@ -171,7 +173,7 @@ func (n *Node) applyCurrentTime(assigned wire.TimeAssignment, sentAt time.Durati
 		n.time.minEstimate = min(previous, current+maxEstimatePause)
 	}
 	n.time.renewal, n.time.renewalSentAt, n.time.lead, n.time.renewalOffset = current, sentAt, assigned.Lead, offset
-	n.time.lag = assigned.Lag
+	n.time.lag, n.time.jump = assigned.Lag, assigned.Jump
 }
 
 // advanceRenewal follows a renewal without a time. The run then has every time that an earlier server has used, so it keeps only

@@ -29,4 +29,6 @@ type TimeAssignment struct {
 	Latest model.ClusterTime
 	// Lag is the milliseconds by which Current is behind the upper median of the wall clocks, at most 2 s. A time to live starts that much later.
 	Lag model.ClusterTime
+	// Jump is the nanoseconds by which the wall clocks have jumped from Current, or 0. It needs model.ClockJumpVersion.
+	Jump int64
 }

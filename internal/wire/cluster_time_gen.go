@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *TimeAssignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Committed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Committed")
@@ -42,6 +42,7 @@ func (z *TimeAssignment) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Lag")
 		return
 	}
+	o = msgp.AppendInt64(o, z.Jump)
 	return
 }
 
@@ -102,6 +103,14 @@ func (z *TimeAssignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Jump, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Jump")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -116,7 +125,7 @@ func (z *TimeAssignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TimeAssignment) Msgsize() (s int) {
-	s = 1 + z.Committed.Msgsize() + z.Current.Msgsize() + z.Lead.Msgsize() + z.Provisional.Msgsize() + z.Latest.Msgsize() + z.Lag.Msgsize()
+	s = 1 + z.Committed.Msgsize() + z.Current.Msgsize() + z.Lead.Msgsize() + z.Provisional.Msgsize() + z.Latest.Msgsize() + z.Lag.Msgsize() + msgp.Int64Size
 	return
 }
 

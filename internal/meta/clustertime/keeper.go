@@ -117,6 +117,7 @@ func (k *Keeper) AdvanceClusterTime() {
 		if !k.clock.IsAgreed() {
 			k.clock.inheritJump(votes, k.findContinuedOffset())
 		}
+		k.clock.isCorroborated = k.clock.isCorroborated && k.State.Definition.HasVersion(model.ClockJumpVersion)
 		k.clock.Update(votes, own)
 		if len(votes) < 2 {
 			votes = append(votes, own)
@@ -152,7 +153,7 @@ func (k *Keeper) GetTimeAssignment(node model.NodeID) wire.TimeAssignment {
 	assignment := wire.TimeAssignment{Committed: k.State.Time}
 	if k.clock.IsAgreed() {
 		assignment.Current, assignment.Lead = k.clock.GetTime(k.Now()), model.ClusterTime(k.clock.GetLead(k.Now()).Milliseconds())
-		assignment.Lag = model.ClusterTime(k.clock.GetLag(k.Now()).Milliseconds())
+		assignment.Lag, assignment.Jump = model.ClusterTime(k.clock.GetLag(k.Now()).Milliseconds()), int64(k.clock.jump)
 	} else {
 		assignment.Provisional = k.getProvisionalTime(node)
 		if reading, isKnown := k.readings[node]; isKnown && k.latest-reading > Tolerance {

@@ -49,6 +49,7 @@ type Archiver struct {
 	batches   batchState
 	jobs      jobState
 	sweeps    sweepState
+	jumps     jumpState
 	sync      syncState
 	tablePool transfer.WorkerPool
 }

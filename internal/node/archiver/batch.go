@@ -152,10 +152,11 @@ func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
 	started, generation, node, run := *state, a.sync.generation, a.env.Node, a.env.Identity.Run
 	var chunks []archive.Chunk
 	header, served := a.newBatchHeader(parts, isFull)
+	updateMarkers, acceptMarkers := a.newMarkerUpdate()
 	var err error
 	a.env.Go(func() {
-		chunks = a.encodeParts(parts)
-		if started.announcedNodeCount != len(definition.NodeNames) || generation != started.storedGeneration {
+		chunks, err = a.encodeParts(parts), updateMarkers()
+		if err == nil && (started.announcedNodeCount != len(definition.NodeNames) || generation != started.storedGeneration) {
 			err = a.archive.PutDescriptor(definition)
 		}
 		if err == nil {
@@ -168,6 +169,7 @@ func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
 		}
 		state.announcedNodeCount, state.storedClusterTime = len(definition.NodeNames), started.clusterTime
 		state.storedGeneration = generation
+		acceptMarkers()
 		for _, s := range served {
 			s.listedGeneration, s.isListed = generation, true
 		}
@@ -211,7 +213,9 @@ func (a *Archiver) UploadLastBatches(done func(error)) {
 		batches, headers = append(batches, parts), append(headers, &archive.LogHeader{ClusterTime: a.batches.clusterTime, Revision: a.batches.revision})
 	}
 	node, run, firstSequence := a.env.Node, a.env.Identity.Run, a.batches.sequence+1
+	updateMarkers, _ := a.newMarkerUpdate()
 	a.runRequests(func() (err error) {
+		err = updateMarkers()
 		for index := 0; err == nil && index < len(batches); index++ {
 			err = a.archive.PutBatch(node, run, firstSequence+uint64(index), headers[index], a.encodeParts(batches[index]))
 		}

@@ -46,6 +46,24 @@ func newStepError(partition model.PartitionID, step archive.ClockStep) error {
 		partition, formatTime(step.From), formatTime(step.To), archive.BeforeStep, archive.AfterStep)}
 }
 
+// selectEntryTime returns the time of entries that corresponds to maxTime, and its side of any step in them.
+func (c Clocks) selectEntryTime(maxTime int64, jumps []archive.ClockJump) (int64, archive.StepSide, error) {
+	for _, jump := range jumps {
+		switch isJumped := jump.Covers(maxTime - jump.Size); {
+		case maxTime == archive.Latest || !isJumped && !jump.Covers(maxTime):
+		case c.StepSide == "":
+			return 0, "", &ClockError{fmt.Sprintf("nothing was changed: that time is ambiguous, because most wall clocks jumped by %v at %s, and the cluster "+
+				"kept its former time. If your time is by the clocks before that jump, pass --clock-step %s. If the jump corrected them, pass --clock-step %s",
+				time.Duration(jump.Size).Round(time.Second), formatTime(jump.First), archive.BeforeStep, archive.AfterStep)}
+		case isJumped && c.StepSide == archive.AfterStep && jump.Size < 0: // The entries were ahead, until their times fell at a confirmation.
+			return maxTime - jump.Size, archive.BeforeStep, nil
+		case isJumped && c.StepSide == archive.AfterStep: // The entries were behind, since their times fell at a start.
+			return maxTime - jump.Size, archive.AfterStep, nil
+		}
+	}
+	return maxTime, c.StepSide, nil
+}
+
 // selectClusterTime returns api.RestoreRequest.ClusterTime. A lead of highest may have arisen before maxTime, so that the restored
 // expiries include it, or afterwards, so that it would expire keys which are not due.
 func (c Clocks) selectClusterTime(highest model.ClusterTime, maxTime int64) (model.ClusterTime, error) {

@@ -30,19 +30,29 @@ func (s *Source) PlanRestoreWithClocks(maxTime int64, clocks Clocks) (*api.Resto
 	if err != nil {
 		return nil, nil, err
 	}
+	jumps, err := s.archive.ListClockJumps()
+	if err != nil {
+		return nil, nil, err
+	}
+	entryTime, side, err := clocks.selectEntryTime(maxTime, jumps)
+	if err != nil {
+		return nil, nil, err
+	}
 	err = s.visitPartitions(func(partition model.PartitionID, index *archive.Index, damage error) error {
 		if damage != nil {
 			gaps[partition] = listGaps(partition, nil, damage, lastUploads)
 			return nil
 		}
-		plan, err := s.planPartition(partition, index, maxTime, clocks.StepSide, lastUploads)
+		plan, err := s.planPartition(partition, index, entryTime, side, lastUploads)
 		if request.Partitions[partition].Position = plan.point.Position; index.GetRecord() != nil {
 			request.Partitions[partition].Record = model.Append(nil, index.GetRecord())
 		}
 		gaps[partition], completeTimes[partition] = plan.gaps, plan.completeAt
 		return err
 	})
-	request.CompleteUntil = convertTime(slices.Min(completeTimes))
+	if completeAt := slices.Min(completeTimes); completeAt != 0 {
+		request.CompleteUntil = convertTime(completeAt + (maxTime - entryTime))
+	}
 	if err == nil { // A key of a restored entry may have expired since the first reading.
 		lastUploads, err = s.archive.ReadLastUploads(s.NodeCount)
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/operator/archives"
+	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -92,6 +94,44 @@ func TestRestoreIsExactAfterJumpsOfTheClocksInARunningCluster(t *testing.T) {
 		require.NoError(s.t, s.SyncArchive())
 		for _, probe := range history.probes {
 			require.True(s.t, history.isExact(probe, s.planRestore(probe.time).Partitions[0].Position), "after %d writes", probe.writeCount)
+		}
+	})
+}
+
+// The cluster starts with wrong clocks, and takes their correction for a jump.
+func TestRestoreAsksAboutATimeAtWhichTheClusterIgnoredItsClocks(t *testing.T) {
+	type variant struct {
+		clockError  time.Duration
+		isConfirmed bool
+	}
+	variants := map[string]variant{
+		"ahead": {2 * time.Hour, false}, "behind": {-2 * time.Hour, false}, "ahead, confirmed": {2 * time.Hour, true}, "behind, confirmed": {-2 * time.Hour, true},
+	}
+	runVariants(t, sim.Options{Configure: configureArchive}, variants, func(s *scenario, v variant) {
+		s.restartWithShiftedClocks(v.clockError)
+		s.Run(observationPeriod)
+		s.ShiftAllWallClocks(-v.clockError)
+		history := &clockHistory{}
+		for range 3 {
+			history.writes = append(history.writes, s.writeKey())
+			s.Run(30 * time.Second)
+			history.probes = append(history.probes, restoreProbe{s.GetTrueWallTime(), len(history.writes)})
+			s.Run(10 * time.Second)
+		}
+		if v.isConfirmed {
+			s.confirmClockJump(-v.clockError)
+			s.Run(observationPeriod)
+		}
+		history.writes = append(history.writes, s.writeKey())
+		require.NoError(s.t, s.SyncArchive())
+		require.LessOrEqual(s.t, len(s.listObjects(".jump")), 2*len(s.Nodes))
+		for _, probe := range history.probes {
+			_, _, err := s.openArchive().PlanRestore(probe.time)
+			require.ErrorContains(s.t, err, "--clock-step")
+			request, gaps, err := s.openArchive().PlanRestoreWithClocks(probe.time, archives.Clocks{StepSide: archive.AfterStep})
+			require.NoError(s.t, err)
+			require.Empty(s.t, gaps)
+			require.True(s.t, history.isExact(probe, request.Partitions[0].Position), "after %d writes", probe.writeCount)
 		}
 	})
 }

@@ -58,3 +58,15 @@
   replacement: ''
   package: testing/incident
   test: TestApprovalUnderClocksThatAreBehindIsListedSinceItsWrites
+- name: ignored_jump_is_marked_in_the_archive
+  file: node/archiver/clock_jumps.go
+  text: 'return a.archive.PutClockJump(marker)'
+  replacement: 'return nil'
+  package: testing/incident
+  test: TestRestoreAsksAboutATimeAtWhichTheClusterIgnoredItsClocks
+- name: confirmed_jump_keeps_its_markers
+  file: node/archiver/clock_jumps.go
+  text: 'state.current.Size != 0 && isConfirmed'
+  replacement: 'false && isConfirmed'
+  package: testing/incident
+  test: TestRestoreAsksAboutATimeAtWhichTheClusterIgnoredItsClocks
