@@ -200,6 +200,8 @@ type Recovery struct {
 	ApprovalPending bool `json:"approval_pending,omitempty"`
 	// ApprovalEnded is set if the request named a partition, and a block of its last approval is lost and no longer approved.
 	ApprovalEnded bool `json:"approval_ended,omitempty"`
+	// HasNewReport is set if the request repeated a stored approval, and the partition had a loss report that it does not cover.
+	HasNewReport bool `json:"new_report,omitempty"`
 	// Unconfirmed is the cause of ConditionMetadataUnconfirmed, if a requested partition refuses writes only because of it.
 	Unconfirmed string `json:"unconfirmed,omitempty"`
 	// ArchiveError is the failure of one node to read the archive.
@@ -301,7 +303,7 @@ func (c PartitionCounts) String() string {
 	return text
 }
 
-// IsComplete reports whether no partition is dead or unconfirmed, and no approval is pending or has ended without effect.
+// IsComplete reports whether no partition is dead or unconfirmed, and no approval is pending, has ended without effect, or is outdated.
 func (r *Recovery) IsComplete() bool {
-	return len(r.Unrecovered) == 0 && !r.ApprovalPending && !r.ApprovalEnded && r.Unconfirmed == ""
+	return len(r.Unrecovered) == 0 && !r.ApprovalPending && !r.ApprovalEnded && !r.HasNewReport && r.Unconfirmed == ""
 }

@@ -100,7 +100,7 @@ func newLeader(service *Service, term, stamp uint64) *Leader {
 		view, l.samples, l.nodes, l.partitions, l.operations, l.clock, l.members, l.commits, l.marks, l.archiveReader, l.Collector,
 	)
 	l.Approver = lossapproval.NewApprover(
-		view, l.nodes, l.partitions, l.operations, l.commits, l.planner, l.archiveReader, l.executor, l.Collector, l.Surveyor,
+		view, l.proposals, l.nodes, l.partitions, l.operations, l.commits, l.planner, l.archiveReader, l.executor, l.Collector, l.Surveyor,
 	)
 	l.prover = markproof.NewProver(view, l.nodes, l.partitions, l.commits, l.planner, l.executor, l.Surveyor)
 	l.planning = planning.NewLoop(view, l.Publisher, l.partitions, l.scheduler, l.planner, l.executor, l.Approver, l.prover)

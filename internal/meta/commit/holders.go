@@ -95,13 +95,17 @@ func (p *Pipeline) ListUnconfirmedAlarms() []string {
 		return nil
 	}
 	slices.Sort(required)
+	lastResort := ""
+	if down := slices.DeleteFunc(slices.Clone(required), func(name string) bool { return p.GetLiveRun(name) != 0 }); len(down) > 0 {
+		lastResort = fmt.Sprintf(". Only if the disk of %s is lost for good, start an empty node under its name", strings.Join(down, " or "))
+	}
 	for index, name := range required {
 		if failure := p.tracker.GetFailure(name); failure != "" {
 			required[index] = fmt.Sprintf("%s (%s)", name, failure)
 		}
 	}
 	return []string{fmt.Sprintf("too few nodes can store the metadata log, so every partition refuses writes; start or repair %d more, "+
-		"such as %s. If they are gone, start empty nodes under their names", len(required), strings.Join(required, ", "))}
+		"such as %s%s", len(required), strings.Join(required, ", "), lastResort)}
 }
 
 // ExplainUnconfirmedWrites returns the alarm of ListUnconfirmedAlarms if partition, or any if that is nil, has an open write set.

@@ -22,6 +22,11 @@ func (s *Surveyor) findSilentServer(found *Evaluation) *model.Copy {
 	return server
 }
 
+// HasLossReport reports whether a diagnosis of found shows a loss.
+func (s *Surveyor) HasLossReport(found *Evaluation) bool {
+	return found.Decision.Loss != nil && s.findSilentServer(found) == nil
+}
+
 // describeSilentServer returns a diagnosis of found that has neither a recovery point nor a loss report.
 func (s *Surveyor) describeSilentServer(found *Evaluation, server *model.Copy) api.PartitionDiagnosis {
 	diagnosis := report.DescribeDecision(found.Record, &found.Decision, s.GetNodeName)

@@ -16,6 +16,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/meta/operation"
 	"github.com/pinecrest-freight/salvor/internal/meta/partitions"
 	"github.com/pinecrest-freight/salvor/internal/meta/planner"
+	"github.com/pinecrest-freight/salvor/internal/meta/proposal"
 	"github.com/pinecrest-freight/salvor/internal/meta/reconfiguration"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/meta/status"
@@ -38,6 +39,7 @@ var errArchiveReadOverdue = errors.New(api.ArchiveReadOverdueMessage + ", so the
 // Approver holds the running recover requests and approvals.
 type Approver struct {
 	*leadership.View
+	proposals     *proposal.Queue
 	nodes         *liveness.Tracker
 	partitions    *partitions.Table
 	operations    *operation.Runner
@@ -54,12 +56,12 @@ type Approver struct {
 }
 
 func NewApprover(
-	view *leadership.View, nodes *liveness.Tracker, partitions *partitions.Table, operations *operation.Runner,
+	view *leadership.View, proposals *proposal.Queue, nodes *liveness.Tracker, partitions *partitions.Table, operations *operation.Runner,
 	commits *commit.Pipeline, planner *planner.Planner, archiveReader *archiveread.Coordinator, executor *reconfiguration.Executor,
 	status *status.Collector, surveyor *diagnosis.Surveyor,
 ) *Approver {
 	return &Approver{
-		View: view, nodes: nodes, partitions: partitions, operations: operations, commits: commits, planner: planner,
+		View: view, proposals: proposals, nodes: nodes, partitions: partitions, operations: operations, commits: commits, planner: planner,
 		archiveReader: archiveReader, executor: executor, status: status, surveyor: surveyor, approvals: map[model.PartitionID]*approval{},
 		isAwaited: map[model.PartitionID]bool{},
 	}
@@ -92,21 +94,35 @@ func (a *Approver) findApproval(partition model.PartitionID, token string) *meta
 	return nil
 }
 
+// isApprovalProposed reports whether an entry that is not applied yet has an approval of partition. It may outlast its request.
+func (a *Approver) isApprovalProposed(partition model.PartitionID) bool {
+	return slices.ContainsFunc(a.proposals.ListPendingCommands(), func(command *metastate.Command) bool {
+		return slices.ContainsFunc(command.Changes, func(change metastate.Change) bool {
+			return change.Event != nil && change.Event.Kind == metastate.EventApproval && change.Record.Partition == partition
+		})
+	})
+}
+
 // Approve accepts the loss report that has token, stores that, and then recovers the partition. Repeating a
-// stored approval changes nothing, and succeeds unless the partition has a new loss.
+// stored approval changes nothing, and succeeds. A refusal is final only while no request can still store token.
 func (a *Approver) Approve(partition model.PartitionID, token, operator string, done func(api.Recovery, error)) {
 	refuse := func(err error) { done(api.Recovery{}, fmt.Errorf("partition %d: %w", partition, err)) }
-	resume := func() {
+	resume := func(hasNewReport bool) {
 		a.isAwaited[partition] = true
-		a.Recover(&partition, done)
+		a.Recover(&partition, func(result api.Recovery, err error) {
+			result.HasNewReport = hasNewReport
+			done(result, err)
+		})
 	}
 	a.surveyor.SurveyForApproval(partition, token, func(findings []diagnosis.Evaluation, silent []model.NodeID, err error) {
 		state, loss := a.partitions.GetEntry(partition), findings[0].Decision.Loss
 		switch {
 		case err != nil:
 			refuse(err)
-		case (loss == nil || matchesToken(loss, token)) && a.findApproval(partition, token) != nil:
-			resume()
+		case a.findApproval(partition, token) != nil:
+			resume(loss != nil && !matchesToken(loss, token) && a.surveyor.HasLossReport(&findings[0]))
+		case a.approvals[partition] != nil || a.isApprovalProposed(partition):
+			refuse(leadership.WaitError("another approval is being stored"))
 		case loss == nil && len(silent) > 0:
 			refuse(leadership.WaitError(fmt.Sprintf("the nodes %v sent no complete evidence", a.GetNodeNames(silent))))
 		case loss == nil:
@@ -114,8 +130,6 @@ func (a *Approver) Approve(partition model.PartitionID, token, operator string, 
 		case !a.commits.IsEpochHeld():
 			refuse(errors.New("no node has stored the last `meta rebuild`, so another rebuild could omit this approval; " +
 				"`salvor status` names the nodes to start or repair"))
-		case a.approvals[partition] != nil:
-			refuse(leadership.WaitError("another approval is being stored"))
 		case !matchesToken(loss, token) && len(silent)+len(findings[0].SilentHolders) > 0:
 			refuse(leadership.WaitError(fmt.Sprintf("the nodes %v sent no evidence", a.GetNodeNames(slices.Concat(silent, findings[0].SilentHolders)))))
 		case !matchesToken(loss, token) && a.surveyor.NeedsArchive(&findings[0]) && a.surveyor.IsArchiveReadPending(&findings[0]) && a.nodes.MayHaveLiveNode():
@@ -153,7 +167,7 @@ func (a *Approver) Approve(partition model.PartitionID, token, operator string, 
 					case err != nil || a.findApproval(partition, token) == nil:
 						refuse(leadership.ErrNotLeader)
 					default:
-						resume()
+						resume(false)
 					}
 				},
 			})

@@ -116,6 +116,7 @@ func mergeRecoveries(earlier, answer *api.Recovery) *api.Recovery {
 		delete(recovered, id)
 	}
 	merged := *answer
+	merged.HasNewReport = earlier.HasNewReport
 	merged.Recovered = slices.SortedFunc(maps.Values(recovered), func(a, b api.Recovered) int { return cmp.Compare(a.ID, b.ID) })
 	return &merged
 }

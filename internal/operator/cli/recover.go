@@ -28,7 +28,7 @@ With --accept-loss, approve the loss report of one partition, which 'salvor diag
 with its token. If the report has changed since, the token is refused. There is no bulk approval.
 
 The exit code is 3 if a partition is still dead, too few nodes run to confirm the metadata for its writes,
-or the approval is not in effect yet.`,
+the approval is not in effect yet, or it was stored earlier and the partition has a newer report.`,
 	}
 	wait := addParsedFlag(command, "wait",
 		"follow nodes as they rejoin for up to `DURATION` (default: use only the nodes that are alive)", parseDuration)
@@ -124,6 +124,10 @@ func printRecovery(output io.Writer, recovery *api.Recovery, elapsed time.Durati
 	}
 	if recovery.ApprovalEnded {
 		fmt.Fprintln(output, "The last approval has ended without a deletion, as when the primary cannot read the archive, and its keys answer DAMAGED.")
+		suggest.printNextCommand(output, "diagnose")
+	}
+	if recovery.HasNewReport && !recovery.ApprovalEnded {
+		fmt.Fprintln(output, "An earlier request stored this approval. The partition has a newer loss report, which it does not cover.")
 		suggest.printNextCommand(output, "diagnose")
 	}
 	if recovery.Unconfirmed != "" {
