@@ -173,7 +173,8 @@ func (n *Node) applyCurrentTime(assigned wire.TimeAssignment, sentAt time.Durati
 		n.time.minEstimate = min(previous, current+maxEstimatePause)
 	}
 	n.time.renewal, n.time.renewalSentAt, n.time.lead, n.time.renewalOffset = current, sentAt, assigned.Lead, offset
-	n.time.lag, n.time.jump = assigned.Lag, assigned.Jump
+	n.time.lag = assigned.Lag
+	n.time.jump = assigned.Jump
 }
 
 // advanceRenewal follows a renewal without a time. The run then has every time that an earlier server has used, so it keeps only
