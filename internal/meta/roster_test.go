@@ -26,3 +26,15 @@ func TestUpgradeIsRefusedWhileAPartitionIsUnproven(t *testing.T) {
 	l.FinalizeUpgrade(func(_ api.Upgrade, err error) { require.NoError(t, err) })
 	require.Equal(t, model.ConfirmedLogVersion, l.definitions.GetNewest().Version)
 }
+
+func TestUpgradeWaitsForADecommissionedNodeThatServes(t *testing.T) {
+	l, _ := newTestLeader()
+	for node := range testNames {
+		l.State.Nodes[node].Software.Max = model.ConfirmedLogVersion
+	}
+	l.State.Nodes[0].Software.Max, l.State.Nodes[0].Decommissioned = model.MinClusterVersion, true
+	receiveHeartbeats(l, nil, 0, 1, 2)
+	var refusal error
+	l.FinalizeUpgrade(func(_ api.Upgrade, err error) { refusal = err })
+	require.ErrorContains(t, refusal, "supports version 4 on "+testNames[0])
+}

@@ -25,6 +25,7 @@ const (
 type backgroundScrub struct {
 	plan      scrubPlan
 	planState scrubPlanState
+	survey    scrubSurvey
 	// savedPlan is the encoding of the plan on the disk.
 	savedPlan       []byte
 	isRunning       bool
@@ -39,6 +40,7 @@ func (n *Node) scheduleScrub(r *replica.Replica) {
 		state.startAt, state.saveAt = now+scrubDelay, now+scrubSaveInterval
 	}
 	state.plan.addRecovered(n.driver.GetWallTime(), r.GetPartition())
+	state.survey = scrubSurvey{}
 }
 
 func (n *Node) tickScrub(now time.Duration) {
@@ -55,6 +57,7 @@ func (n *Node) advanceScrub() {
 		return
 	}
 	if plan.startPassIfDue(n.driver.GetWallTime()) {
+		state.survey = scrubSurvey{}
 		n.scrubQuarantinedTables(true, func() {
 			if _, err := n.findQuarantineDamage(); err != nil {
 				n.options.Logger.Warn("the quarantine is damaged", "error", err)
@@ -69,12 +72,17 @@ func (n *Node) advanceScrub() {
 	if plan.isFinished() {
 		return
 	}
-	sizes := make([]wire.PartitionBytes, len(n.replicas))
-	for index, r := range n.replicas {
-		sizes[index] = wire.PartitionBytes{Partition: r.GetPartition(), Bytes: r.GetManifest().GetSize()}
-	}
-	rate := plan.computeRate(n.driver.GetWallTime(), sizes)
-	if partition, found := plan.startPartition(sizes); found {
+	state.survey.prepareStep(plan, n.driver.GetWallTime(), func() []wire.PartitionBytes {
+		sizes := make([]wire.PartitionBytes, len(n.replicas))
+		for index, r := range n.replicas {
+			sizes[index] = wire.PartitionBytes{Partition: r.GetPartition(), Bytes: r.GetManifest().GetSize()}
+		}
+		return sizes
+	})
+	rate := state.survey.rate
+	if partition, found := plan.startPartition(state.survey.sizes); found && n.byPartition[partition] == nil {
+		plan.finishPartition() // The copy has left since the survey.
+	} else if found {
 		state.isRunning = true
 		n.scrubTables([]*replica.Replica{n.byPartition[partition]}, true, func() {
 			state.isRunning = false

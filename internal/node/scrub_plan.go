@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"slices"
 	"time"
@@ -34,6 +35,18 @@ type scrubPlan struct {
 	NextPartition *model.PartitionID `json:"next_partition"`
 	// Current is the partition that is being read, or nil.
 	Current *model.PartitionID `json:"current"`
+	// recoveredSet is nil, or has the elements of Recovered.
+	recoveredSet map[model.PartitionID]bool
+}
+
+func (p *scrubPlan) isRecovered(partition model.PartitionID) bool {
+	if p.recoveredSet == nil {
+		p.recoveredSet = make(map[model.PartitionID]bool)
+		for _, recovered := range p.Recovered {
+			p.recoveredSet[recovered] = true
+		}
+	}
+	return p.recoveredSet[partition]
 }
 
 func (p *scrubPlan) isFinished() bool { return len(p.Recovered) == 0 && p.NextPartition == nil }
@@ -43,8 +56,8 @@ func (p *scrubPlan) addRecovered(wallTime int64, partitions ...model.PartitionID
 		if len(p.Recovered) == 0 {
 			p.RecoveredAt = wallTime
 		}
-		if !slices.Contains(p.Recovered, partition) {
-			p.Recovered = append(p.Recovered, partition)
+		if !p.isRecovered(partition) {
+			p.Recovered, p.recoveredSet[partition] = append(p.Recovered, partition), true
 		}
 	}
 }
@@ -63,7 +76,7 @@ func (p *scrubPlan) computeRate(wallTime int64, sizes []wire.PartitionBytes) int
 	var totalBytes, recoveredBytes, passBytes float64
 	for _, size := range sizes {
 		totalBytes += float64(size.Bytes)
-		if slices.Contains(p.Recovered, size.Partition) {
+		if p.isRecovered(size.Partition) {
 			recoveredBytes += float64(size.Bytes)
 		}
 		if p.NextPartition != nil && size.Partition >= *p.NextPartition {
@@ -79,13 +92,17 @@ func (p *scrubPlan) computeRate(wallTime int64, sizes []wire.PartitionBytes) int
 
 // startPartition takes the next of the partitions in sizes, which is in ascending order.
 func (p *scrubPlan) startPartition(sizes []wire.PartitionBytes) (partition model.PartitionID, found bool) {
+	comparePartition := func(size wire.PartitionBytes, target model.PartitionID) int {
+		return cmp.Compare(size.Partition, target)
+	}
 	for len(p.Recovered) > 0 && !found {
 		partition, p.Recovered = p.Recovered[0], p.Recovered[1:]
-		found = slices.ContainsFunc(sizes, func(size wire.PartitionBytes) bool { return size.Partition == partition })
+		delete(p.recoveredSet, partition)
+		_, found = slices.BinarySearchFunc(sizes, partition, comparePartition)
 	}
 	if next := p.NextPartition; !found && next != nil {
 		p.NextPartition = nil
-		if index := slices.IndexFunc(sizes, func(size wire.PartitionBytes) bool { return size.Partition >= *next }); index >= 0 {
+		if index, _ := slices.BinarySearchFunc(sizes, *next, comparePartition); index < len(sizes) {
 			partition, found, p.NextPartition = sizes[index].Partition, true, new(sizes[index].Partition+1)
 		}
 	}
@@ -93,6 +110,24 @@ func (p *scrubPlan) startPartition(sizes []wire.PartitionBytes) (partition model
 		p.Current = &partition
 	}
 	return partition, found
+}
+
+// sizesPerScrubStep bounds the average number of partitions that the scrub of one partition examines.
+const sizesPerScrubStep = 512
+
+// scrubSurvey holds the sizes of a node's partitions, and the rate that follows from them, for several steps of the scrub.
+type scrubSurvey struct {
+	sizes              []wire.PartitionBytes
+	rate               int64
+	remainingStepCount int
+}
+
+// prepareStep precedes each call of startPartition.
+func (s *scrubSurvey) prepareStep(plan *scrubPlan, wallTime int64, listSizes func() []wire.PartitionBytes) {
+	if s.remainingStepCount--; s.remainingStepCount < 0 {
+		s.sizes = listSizes()
+		s.rate, s.remainingStepCount = plan.computeRate(wallTime, s.sizes), len(s.sizes)/sizesPerScrubStep
+	}
 }
 
 func (p *scrubPlan) finishPartition() { p.Current = nil }

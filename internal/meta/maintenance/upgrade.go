@@ -9,7 +9,7 @@ import (
 )
 
 // FinalizeUpgrade raises the cluster version to the highest that any process supports. It refuses unless every member,
-// and every node that is not decommissioned, last ran a program that supports that version.
+// and every node that is not decommissioned or that still runs with a copy, last ran a program that supports that version.
 func (h *Handler) FinalizeUpgrade(done func(api.Upgrade, error)) {
 	result := api.Upgrade{PreviousVersion: h.GetDefinition().Version}
 	next, err := h.newUpgradedDefinition()
@@ -25,7 +25,8 @@ func (h *Handler) FinalizeUpgrade(done func(api.Upgrade, error)) {
 func (h *Handler) newUpgradedDefinition() (*model.Definition, error) {
 	processes := h.members.ListMembers()
 	for node, name := range h.GetDefinition().NodeNames {
-		if stored := h.State.GetNode(model.NodeID(node)); stored.Address.Run != 0 && !stored.Decommissioned {
+		stored, session := h.State.GetNode(model.NodeID(node)), h.nodes.GetSession(model.NodeID(node))
+		if stored.Address.Run != 0 && (!stored.Decommissioned || session.IsLive() && len(session.ListPartitions()) > 0) {
 			processes = append(processes, api.MetaStatus{Name: name, Software: api.Software(stored.Software)})
 		}
 	}

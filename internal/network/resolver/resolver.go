@@ -32,7 +32,27 @@ type Cache struct {
 }
 
 // System uses the resolver of the operating system.
-var System = &Cache{lookUp: net.DefaultResolver.LookupHost, hosts: map[string]*hostState{}}
+var System = &Cache{lookUp: newLookup(net.DefaultResolver, &net.Resolver{StrictErrors: true}), hosts: map[string]*hostState{}}
+
+type hostResolver interface {
+	LookupHost(ctx context.Context, host string) ([]string, error)
+}
+
+// newLookup reports a host as not found only if strict agrees. With a search list, lenient hides the failure of every name but the bare one.
+func newLookup(lenient, strict hostResolver) func(context.Context, string) ([]string, error) {
+	return func(ctx context.Context, host string) ([]string, error) {
+		addresses, err := lenient.LookupHost(ctx, host)
+		if isNotFound(err) {
+			return strict.LookupHost(ctx, host)
+		}
+		return addresses, err
+	}
+}
+
+func isNotFound(err error) bool {
+	failure, isDNS := errors.AsType[*net.DNSError](err)
+	return isDNS && failure.IsNotFound
+}
 
 type hostState struct {
 	addresses []string
@@ -88,7 +108,7 @@ func (c *Cache) runLookup(host string, state *hostState) {
 	addresses, err := c.lookUp(context.Background(), host)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if failure, isDNS := errors.AsType[*net.DNSError](err); err == nil || isDNS && failure.IsNotFound {
+	if err == nil || isNotFound(err) {
 		state.addresses = slices.Clone(addresses)
 	}
 	close(state.done)

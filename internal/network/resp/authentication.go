@@ -29,6 +29,7 @@ func handleAuth(c *connection, arguments [][]byte) ([]byte, error) {
 	}
 	c.authenticated, c.passwordDigest, c.passwordPolicy = true, credentials.HashPassword(arguments[len(arguments)-1]), nil
 	if credential != nil {
+		c.server.forbidEviction(c.client)
 		c.limits = credentials.GetPasswordLimits(arguments[len(arguments)-1])
 	}
 	return redcon.AppendOK(nil), nil

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"net"
@@ -23,6 +24,8 @@ type clientSocket struct {
 	output   outputQueue
 	presence presenceState
 	watch    closeWatch
+	// unauthenticated is nil, or an element of Server.unauthenticated.
+	unauthenticated *list.Element
 	// tls is nil without TLS.
 	tls *tlsInput
 }

@@ -9,6 +9,7 @@
 package resp
 
 import (
+	"container/list"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -50,6 +51,8 @@ type limits struct {
 	requestTimeout time.Duration
 	// clientTimeout is how long a client may take to send one command, or to accept one writeSize of replies.
 	clientTimeout time.Duration
+	// evictionDelay is the age from which a connection without authentication yields to a new one at the connection limit.
+	evictionDelay time.Duration
 	// shutdownTimeout is how long Close waits for outcomes, and then again for clients to accept replies.
 	shutdownTimeout time.Duration
 }
@@ -64,6 +67,7 @@ var defaultLimits = limits{
 	readAheadBytes:  128 << 20,
 	requestTimeout:  4 * time.Second,
 	clientTimeout:   20 * time.Second,
+	evictionDelay:   time.Second,
 	shutdownTimeout: time.Second,
 }
 
@@ -102,6 +106,8 @@ type Server struct {
 	connectionCount  int
 	lastConnectionID int64
 	connections      sync.WaitGroup
+	// unauthenticated holds values of the type unauthenticatedSocket, oldest first.
+	unauthenticated list.List
 }
 
 // NewServer returns the RESP server of the node nodeName. If endpoint has a credential, it requires TLS and AUTH.
@@ -149,7 +155,7 @@ func (s *Server) handleSocket(socket net.Conn) {
 	if credential := s.endpoint.Credential; credential != nil {
 		socket = client.startTLS(credential.NewServerConfig(tls.NoClientCert))
 	}
-	id, isAdmitted := s.addConnection()
+	id, isAdmitted := s.addConnection(client)
 	if !isAdmitted {
 		_ = socket.SetDeadline(time.Now().Add(s.limits.shutdownTimeout)) // The write may begin with a TLS handshake.
 		client.AllowEviction(refusalEvictionDelay)
@@ -160,6 +166,7 @@ func (s *Server) handleSocket(socket net.Conn) {
 		return
 	}
 	defer s.removeConnection()
+	defer s.forbidEviction(client)
 	interruptRead := func() { _ = socket.SetReadDeadline(time.Now()) }
 	defer context.AfterFunc(s.readCtx, interruptRead)()
 	defer context.AfterFunc(client.period, interruptRead)()
@@ -167,11 +174,14 @@ func (s *Server) handleSocket(socket net.Conn) {
 	newConnection(s, socket, client, id).serveCommands()
 }
 
-func (s *Server) addConnection() (id int64, isAdmitted bool) {
+func (s *Server) addConnection(client *clientSocket) (id int64, isAdmitted bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.readCtx.Err() != nil || s.connectionCount >= s.limits.connectionCount {
+	if s.readCtx.Err() != nil || s.connectionCount >= s.limits.connectionCount && !s.evictUnauthenticated() {
 		return 0, false
+	}
+	if s.endpoint.Credential != nil {
+		client.unauthenticated = s.unauthenticated.PushBack(unauthenticatedSocket{client, s.readClock()})
 	}
 	s.connections.Add(1)
 	s.connectionCount++

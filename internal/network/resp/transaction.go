@@ -45,7 +45,12 @@ type openTransaction struct {
 	// specs describes Commands.
 	specs                        []*commandSpec
 	argumentCount, argumentBytes int
+	// unreservedBytes is the memory of the small commands that were queued while the node had none.
+	unreservedBytes int
 }
+
+// maxUnreservedBytes lets a transaction end with a few small commands while the node has no memory.
+const maxUnreservedBytes = 4 << 10
 
 // holdArguments keeps memory for arguments until endTransaction.
 func (c *connection) holdArguments(arguments [][]byte) error {
@@ -53,8 +58,15 @@ func (c *connection) holdArguments(arguments [][]byte) error {
 	if open.argumentCount+len(arguments) > maxArgumentCount || open.argumentBytes+size > model.MaxTransactionSize {
 		return errTooLarge
 	}
+	heldBytes := size + len(arguments)*argumentOverhead
+	// The command that is being read has paid for its arguments, unless it has only unrefusedBytes.
+	if heldBytes <= unrefusedBytes && !c.pipeline.memory.hasCapacity(0) {
+		if open.unreservedBytes += heldBytes; open.unreservedBytes > maxUnreservedBytes {
+			return errNoMemory
+		}
+	}
 	open.argumentCount, open.argumentBytes = open.argumentCount+len(arguments), open.argumentBytes+size
-	c.pipeline.holdTransactionBytes(size + len(arguments)*argumentOverhead)
+	c.pipeline.holdTransactionBytes(heldBytes)
 	return nil
 }
 
@@ -118,8 +130,12 @@ func (c *connection) queueCommand(command *command) ([]byte, error) {
 	default:
 		open.scopeKey, open.IdempotencyID = command.arguments[0], command.arguments[1]
 	}
-	open.Commands, open.specs = append(open.Commands, command.words), append(open.specs, command.spec)
-	return queuedReply, c.holdArguments(command.words)
+	if err := c.holdArguments(command.words); err != nil {
+		return nil, err
+	}
+	// The words are part of command, which is several times as large.
+	open.Commands, open.specs = append(open.Commands, slices.Clone(command.words)), append(open.specs, command.spec)
+	return queuedReply, nil
 }
 
 func handleLoneOnce(*connection, [][]byte) ([]byte, error) {

@@ -6,7 +6,8 @@ import (
 
 const (
 	// maxJobCount bounds the running jobs of each kind.
-	maxJobCount = 4
+	maxJobCount            = 4
+	maxExaminedStreamCount = 512
 	// requestRate is the requests per second above which routine jobs wait.
 	requestRate = 4
 	// maxRequestDebt bounds the pause after a burst of urgent requests.
@@ -57,8 +58,20 @@ type jobState struct {
 	chargedCount int64
 	// nextIndex is the stream that has the next turn.
 	nextIndex int
+	// nextUrgentIndex is the first stream of the next result of listNextStreams.
+	nextUrgentIndex int
 	// bufferedSize is the size of the chunks that await their segments.
 	bufferedSize int64
+}
+
+// listNextStreams returns the streams, at most maxExaminedStreamCount, that may take the slot of a finished job. startJobs examines all.
+func (s *jobState) listNextStreams(streams []*stream) []*stream {
+	first := s.nextUrgentIndex
+	if first >= len(streams) || len(streams) <= maxExaminedStreamCount {
+		first = 0
+	}
+	s.nextUrgentIndex = min(first+maxExaminedStreamCount, len(streams))
+	return streams[first:s.nextUrgentIndex]
 }
 
 // exemptRequest keeps a high write rate from starving the routine jobs.
@@ -142,7 +155,7 @@ func (a *Archiver) startJob(s *stream, kind jobKind) {
 		a.jobs.runningCounts[kind]--
 		s.failures[kind].setResult(err, a.env.Now())
 		a.noteConflict(s, err)
-		for _, waiting := range a.streams {
+		for _, waiting := range a.jobs.listNextStreams(a.streams) {
 			a.startStreamJobs(waiting, false)
 		}
 	}

@@ -3,6 +3,7 @@ package receipts
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	maxPreviousSize = model.MaxValueSize
 	// previousSizeDivisor also bounds them to a part of the replica's memory. The install entry repeats them, and no flush frees that.
 	previousSizeDivisor = 4
+	// The receipts themselves get as much, at about receiptSize bytes each, and at least minReceiptLimit of them stay.
+	receiptSize, minReceiptLimit = 40, 256
 )
 
 // Index finds the writes of the checkpoint's receipts and of the log's first count entries. It is built only
@@ -120,13 +123,14 @@ type tableBuilder struct {
 	// omissions maps writers to the indexes of the elements that stand for their omitted receipts.
 	omissions                       map[uint64]int
 	previousSize, previousSizeLimit int
+	countLimit                      int
 }
 
 func (b *tableBuilder) addReceipt(receipt model.Receipt) {
 	index, hasOmission := b.omissions[receipt.ID.Writer]
 	isRetained := b.now-receipt.StoredAt < int64(Retention)
 	switch {
-	case isRetained && receipt.Decree != 0 && len(b.Receipts) < MaxReceiptCount && b.previousSize+len(receipt.Previous) <= b.previousSizeLimit:
+	case isRetained && receipt.Decree != 0 && len(b.Receipts) < b.countLimit && b.previousSize+len(receipt.Previous) <= b.previousSizeLimit:
 		b.Receipts, b.previousSize = append(b.Receipts, receipt), b.previousSize+len(receipt.Previous)
 	case isRetained && hasOmission:
 		b.Receipts[index].ID.Sequence = max(b.Receipts[index].ID.Sequence, receipt.ID.Sequence)
@@ -148,6 +152,7 @@ func BuildTable(replica component.View, count int, now time.Duration, memoryShar
 		ReceiptTable: model.ReceiptTable{Ballot: ballot, Horizon: stored.Horizon},
 		now:          int64(now), omissions: make(map[uint64]int),
 		previousSizeLimit: min(maxPreviousSize, cmp.Or(memoryShare/previousSizeDivisor, maxPreviousSize)),
+		countLimit:        min(MaxReceiptCount, max(minReceiptLimit, cmp.Or(memoryShare, math.MaxInt)/previousSizeDivisor/receiptSize)),
 	}
 	// oldestPending maps each writer to the lowest sequence that it may still retry.
 	oldestPending := make(map[uint64]uint64)

@@ -52,7 +52,7 @@ func printVersions(table io.Writer, status *api.Status) {
 		addProcess(member.Name, member.Software)
 	}
 	for _, node := range status.Nodes {
-		if !node.Decommissioned {
+		if !node.Decommissioned || node.Alive {
 			addProcess(node.Name, node.Software)
 		}
 	}

@@ -1,0 +1,27 @@
+package resp
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestUnauthenticatedConnectionYieldsToANewOne(t *testing.T) {
+	limits := defaultLimits
+	limits.connectionCount, limits.evictionDelay = 2, 0
+	f := startSecureServer(t, limits)
+	first := f.dialServer()
+	first.sendInput("AUTH %s\n", f.password)
+	first.requireLines(`\+OK`)
+	idle := f.dialServer()
+	idle.sendInput("GET key\n")
+	idle.requireLines("-NOAUTH.*")
+	second := f.dialServer()
+	second.sendInput("AUTH %s\n", f.password)
+	second.requireLines(`\+OK`)
+	_, err := idle.reader.ReadByte()
+	require.Error(t, err)
+	f.dialServer().requireLines("-TRYAGAIN .*connection limit")
+	first.sendInput("PING\n")
+	first.requireLines(`\+PONG`)
+}

@@ -1,0 +1,13 @@
+# Row 2406: `upgrade finalize` stopped the partitions of decommissioned nodes
+
+Found by an independent test of upgrades.
+
+**Symptom.** Three decommissioned nodes still served with the earlier program. The finalization succeeded, and 3 of 16 partitions died.
+
+**Cause.** The check of the programs skipped every decommissioned node.
+
+**Fix.** It includes one that runs and has a copy. `status` lists the program of one that runs.
+
+**Open.** Under members of 56ceeca, an approved partition does not open while the nodes run a later program. Members of 3dd9de4 do not have that rule.
+
+**Test.** `TestUpgradeWaitsForADecommissionedNodeThatServes`.
