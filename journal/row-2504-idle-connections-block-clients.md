@@ -6,6 +6,6 @@ Found by an independent test of the stated limits.
 
 **Cause.** A connection took its slot before the handshake, and kept it until its timeout.
 
-**Fix.** At the limit, a new connection closes the oldest one that has sent no valid password for a second.
+**Fix.** At the limit, a new connection closes the oldest one that has sent no valid password for a second. In the original case, 3 of 30 clients were still refused.
 
 **Test.** `TestUnauthenticatedConnectionYieldsToANewOne`.
