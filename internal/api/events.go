@@ -14,6 +14,16 @@ const PathEvents = "/v1/events"
 type EventQuery struct {
 	Since          time.Time         `json:"since"`
 	FirstPartition model.PartitionID `json:"first_partition"`
+	// IncludesSeals asks for EventPage.Seals.
+	IncludesSeals bool `json:"includes_seals,omitempty"`
+}
+
+// ProvenSeal is a recovery without an approval. The history has no write beyond Decree whose ballot is below Fence, so a receipt
+// of one shows a loss that no report has.
+type ProvenSeal struct {
+	Partition model.PartitionID `json:"partition"`
+	Fence     model.Ballot      `json:"fence"`
+	Decree    model.Decree      `json:"decree"`
 }
 
 // EventPage condenses the histories of consecutive partitions.
@@ -23,6 +33,8 @@ type EventPage struct {
 	MissingReports []MissingReports `json:"missing_reports,omitempty"`
 	// Restores has one element for each partition, if the cluster was restored from an archive.
 	Restores []RestoredHistory `json:"restores,omitempty"`
+	// Seals lists those that the partitions' records keep.
+	Seals []ProvenSeal `json:"seals,omitempty"`
 	// NextPartition starts the next page, and is null after the last.
 	NextPartition *model.PartitionID `json:"next_partition"`
 }

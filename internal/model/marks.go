@@ -53,6 +53,9 @@ type MarkedRun struct {
 	End uint64
 	// PeerRuns lists the runs that were in a write set with this one when it had ended. It needs MarkContentVersion.
 	PeerRuns []RunID
+	// ReadOnlyRun is the last of the read-only runs that have followed Run. They leave its log unchanged, so their successor
+	// finds End. It needs ReadOnlyRunVersion.
+	ReadOnlyRun RunID
 }
 
 // HolderCount is the setting mark_holders: the most holders that a node takes. Within it, a node takes as many as its

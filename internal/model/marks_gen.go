@@ -285,8 +285,8 @@ func (z *MarkHolder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MarkedRun) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
@@ -302,6 +302,7 @@ func (z *MarkedRun) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.PeerRuns {
 		o = msgp.AppendUint64(o, uint64(z.PeerRuns[za0002]))
 	}
+	o = msgp.AppendUint64(o, uint64(z.ReadOnlyRun))
 	return
 }
 
@@ -392,6 +393,18 @@ func (z *MarkedRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReadOnlyRun")
+				return
+			}
+			z.ReadOnlyRun = RunID(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -410,7 +423,7 @@ func (z *MarkedRun) Msgsize() (s int) {
 	for za0001 := range z.Holders {
 		s += z.Holders[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PeerRuns) * (msgp.Uint64Size))
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PeerRuns) * (msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }
 

@@ -112,6 +112,8 @@ type Record struct {
 	ReportStart Decree
 	// StagedKeySets counts the stored pages of a deletion that is not in Deletions yet, or is nil. It needs DeletionQueryVersion.
 	StagedKeySets *PagedKeySets
+	// MissedSeals has at most one element for each copy outside the write set. It needs MissedSealVersion.
+	MissedSeals []MissedSeal
 }
 
 // FindCopy returns node's element of Copies, or nil.

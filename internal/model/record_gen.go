@@ -197,8 +197,8 @@ func (z *LeaseHolder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 28
-	o = append(o, 0xdc, 0x0, 0x1c)
+	// array header, size 29
+	o = append(o, 0xdc, 0x0, 0x1d)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o, err = z.Revision.MarshalMsg(o)
@@ -333,6 +333,14 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendUint64(o, z.StagedKeySets.ID)
 		o = msgp.AppendInt(o, z.StagedKeySets.PageCount)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.MissedSeals)))
+	for za0012 := range z.MissedSeals {
+		o, err = z.MissedSeals[za0012].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "MissedSeals", za0012)
+			return
+		}
 	}
 	return
 }
@@ -838,6 +846,27 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0025 uint32
+		zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MissedSeals")
+			return
+		}
+		if cap(z.MissedSeals) >= int(zb0025) {
+			z.MissedSeals = (z.MissedSeals)[:zb0025]
+		} else {
+			z.MissedSeals = make([]MissedSeal, zb0025)
+		}
+		for za0012 := range z.MissedSeals {
+			bts, err = z.MissedSeals[za0012].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MissedSeals", za0012)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -907,6 +936,10 @@ func (z *Record) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.IntSize
+	}
+	s += msgp.ArrayHeaderSize
+	for za0012 := range z.MissedSeals {
+		s += z.MissedSeals[za0012].Msgsize()
 	}
 	return
 }

@@ -1,6 +1,6 @@
 package model
 
-//msgp:vartuple Seal
+//msgp:vartuple Seal MissedSeal
 
 // Pruning tells which seals were removed between a seal and its predecessor in Record.Seals.
 type Pruning uint8
@@ -27,6 +27,19 @@ type Seal struct {
 	// Pruned applies to the ballots from the preceding seal's Fence up to, and excluding, Position.Ballot.
 	Pruned       Pruning
 	ApprovalTime RetiredNumber
+}
+
+// MissedSeal is the lowest proven seal since Node left the write set. It outlasts its element of Record.Seals, so that the copy can
+// tell at any later return whether the history lacks entries that it has committed.
+type MissedSeal struct {
+	Node   NodeID
+	Fence  Ballot
+	Decree Decree
+}
+
+// Excludes reports whether the entry at position is void.
+func (s MissedSeal) Excludes(position Position) bool {
+	return position.Ballot < s.Fence && position.Decree > s.Decree
 }
 
 // LastSeal returns the newest seal.

@@ -87,6 +87,8 @@ const (
 	ProvenHistoryVersion ClusterVersion = 5
 	// HolderPingVersion permits MarkHolder.IsPinged, and with it wire.HolderPing.
 	HolderPingVersion ClusterVersion = 5
+	// MissedSealVersion permits Record.MissedSeals.
+	MissedSealVersion ClusterVersion = 5
 	// AwaitedCopyVersion permits Evidence.Awaited and wire.Assignment.DownNodes.
 	AwaitedCopyVersion ClusterVersion = 5
 	// DonationCandidateVersion permits wire.EntryRequest.ID, and with it the other fields of a salvage's requests and replies.

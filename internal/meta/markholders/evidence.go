@@ -17,14 +17,18 @@ type markQuery struct {
 	holder     model.Member
 	isAnswered bool
 	answeredAt time.Duration
+	// answeredBy is the holder's run.
+	answeredBy model.RunID
 	verdict    recovery.MarkVerdict
 }
 
 // grantListInterval is the period at which a holder is told the grants whose marks it must keep.
 const grantListInterval = 10 * time.Second
 
+// isAnswered reports whether the holder of grant has nothing to add. A run that cannot read its marks speaks only for itself.
 func (t *Tracker) isAnswered(grant model.GrantID) bool {
-	return t.queries[grant] != nil && t.queries[grant].isAnswered
+	query := t.queries[grant]
+	return query != nil && query.isAnswered && (query.verdict != recovery.MarkUnknown || query.answeredBy == t.getRun(query.holder.Node))
 }
 
 // IsReached reports whether the log of grant's run reaches the mark that its holder has supplied.
@@ -132,7 +136,7 @@ func (t *Tracker) handleAnswers(now time.Duration, node model.NodeID, answers []
 			continue
 		}
 		verdict := recovery.JudgeMark(query.run, mark)
-		query.isAnswered, query.answeredAt, query.verdict = true, now, verdict
+		query.isAnswered, query.answeredAt, query.answeredBy, query.verdict = true, now, t.getRun(node), verdict
 		if verdict <= t.verdicts[query.run.Run] {
 			continue
 		}

@@ -28,6 +28,9 @@ func (r Reporter) ListEvents(query api.EventQuery) api.EventPage {
 		}
 		history := r.source.GetState().Partitions[partition].GetEvents()
 		eventCount += len(history)
+		if query.IncludesSeals {
+			page.Seals = appendProvenSeals(page.Seals, r.source.GetState().Partitions[partition].Record)
+		}
 		missing := findMissingReports(r.source.GetState(), partition, history, lineage.RebuildBallot)
 		if restored := describeRestoredHistory(r.source.GetState(), partition, history, lineage.Ballots); restored != nil {
 			if !restored.Time.Before(query.Since) {

@@ -103,9 +103,7 @@ func (s *State) applyRegistration(request *wire.Register) {
 	node.UnchangedDisk = unchangedDisk
 	node.MinLogEnd = minLogEnd
 	node.ForeignRevision = cmp.Or(request.ForeignRevision, node.ForeignRevision)
-	if !request.IsReadOnly {
-		node.RecordRunEnd(request)
-	}
+	node.RecordRunEnd(request)
 	node.AddPriorEvidence(request.Newest, RunStart{Run: request.Address.Run, LastRunEnd: request.LastRunEnd})
 	node.recordShortRun(request)
 }

@@ -65,8 +65,16 @@ func (s *State) applyHolderChanges(changes []HolderChange) {
 // RecordRunEnd follows the registration request. Only a start that continues a run's generation has seen its log.
 func (n *NodeRecord) RecordRunEnd(request *wire.Register) {
 	n.MarkedRuns = slices.Clone(n.MarkedRuns)
-	if marked := n.FindMarkedRun(request.LastRun); marked != nil && marked.Generation == n.Generation {
-		marked.End = request.LastRunEnd
+	for index := range n.MarkedRuns {
+		marked := &n.MarkedRuns[index]
+		isLastWriter := marked.Run == request.LastRun || marked.ReadOnlyRun != 0 && marked.ReadOnlyRun == request.LastRun
+		switch {
+		case !isLastWriter || marked.Generation != n.Generation:
+		case request.IsReadOnly:
+			marked.ReadOnlyRun = request.Address.Run
+		default:
+			marked.End = request.LastRunEnd
+		}
 	}
 }
 

@@ -22,7 +22,7 @@ func RevokeRoles(next *model.Record) {
 	}
 }
 
-// SetWriteSet makes next's write set its primary and backups.
+// SetWriteSet makes next's write set its primary and backups, which have missed no seal.
 func SetWriteSet(next *model.Record) {
 	next.WriteSet = nil
 	for index := range next.Copies {
@@ -30,6 +30,13 @@ func SetWriteSet(next *model.Record) {
 			next.WriteSet = append(next.WriteSet, holder.GetMember())
 		}
 	}
+	var missedSeals []model.MissedSeal
+	for _, missed := range next.MissedSeals {
+		if holder := next.FindCopy(missed.Node); holder != nil && !holder.Role.IsMember() {
+			missedSeals = append(missedSeals, missed)
+		}
+	}
+	next.MissedSeals = missedSeals
 }
 
 // AssignRole gives role to the registered run of holder's node.

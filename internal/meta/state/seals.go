@@ -59,3 +59,19 @@ func pruneSeals(seals []model.Seal) []model.Seal {
 	}
 	return kept
 }
+
+// RecordMissedSeal updates MissedSeals in next, which opens with its last seal.
+func RecordMissedSeal(next *model.Record) {
+	seal, earlier := next.LastSeal(), next.MissedSeals
+	next.MissedSeals = nil
+	for _, holder := range next.Copies {
+		index := slices.IndexFunc(earlier, func(missed model.MissedSeal) bool { return missed.Node == holder.Node })
+		switch {
+		case holder.Role.IsMember():
+		case index >= 0 && earlier[index].Decree < seal.Position.Decree && !earlier[index].Excludes(seal.Position):
+			next.MissedSeals = append(next.MissedSeals, earlier[index])
+		case !seal.Approved: // An approval reports the entries beyond it.
+			next.MissedSeals = append(next.MissedSeals, model.MissedSeal{Node: holder.Node, Fence: seal.Fence, Decree: seal.Position.Decree})
+		}
+	}
+}

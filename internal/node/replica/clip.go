@@ -30,9 +30,17 @@ func (r *Replica) clipLog(previous *model.Record) {
 	if r.record.HasLostWrite(r.log.manifest) {
 		count = -1
 	}
-	switch {
+	switch missed := r.findPrunedSealBelow(settled); {
 	case r.isOnAbandonedBranch(previous):
 		r.discardLog(model.Truncation{})
+	case missed != nil:
+		agreedCount := r.log.countThrough(missed.Decree)
+		if missed.Decree < r.log.getBase() {
+			agreedCount = -1
+		}
+		found := r.newContradiction(agreedCount)
+		found.First = missed.Decree + 1
+		r.removeContradicted(found, func() { r.keepEntries(min(count, agreedCount)) })
 	case count >= 0 && r.record.ConflictsWithSeal(r.log.getPrefixPosition(count)):
 		r.resetDivergedLog(r.log.getPrefixPosition(count).Decree)
 	case count == len(r.log.entries):
@@ -49,6 +57,17 @@ func (r *Replica) clipLog(previous *model.Record) {
 		r.reportExcess(r.log.getPrefixPosition(count + 1))
 		r.keepEntries(count)
 	}
+}
+
+// findPrunedSealBelow returns the seal that this copy has missed, if that voids settled and the record's seals no longer have it.
+func (r *Replica) findPrunedSealBelow(settled model.Position) *model.MissedSeal {
+	bound, _ := r.record.GetDecreeBound(settled.Ballot)
+	for _, missed := range r.record.MissedSeals {
+		if missed.Node == r.env.Node && missed.Excludes(settled) && missed.Decree < bound {
+			return &missed
+		}
+	}
+	return nil
 }
 
 // wasInFlightAtFailover reports whether the entries after the first count are uncommitted, and a witness that never

@@ -132,7 +132,11 @@ func (s *Salvager) isForEarlierRequest(reply *wire.EntryReply) bool {
 
 // hasForeignApproval reports whether checkpoint omits a block or an entry whose loss the partition has not approved.
 func (s *Salvager) hasForeignApproval(checkpoint *model.Manifest) bool {
-	return slices.ContainsFunc(checkpoint.LostEntries, s.isForeignLoss) ||
+	isOmitted := func(lost model.DecreeRange) bool {
+		lost.Last = min(lost.Last, checkpoint.Position.Decree)
+		return lost.First <= lost.Last && s.isForeignLoss(lost)
+	}
+	return slices.ContainsFunc(checkpoint.LostEntries, isOmitted) ||
 		slices.ContainsFunc(s.replica.GetManifest().ListMissedApprovals(checkpoint), func(block model.LostBlock) bool {
 			return !s.replica.GetRecord().IsAccepted(block)
 		})
@@ -141,8 +145,7 @@ func (s *Salvager) hasForeignApproval(checkpoint *model.Manifest) bool {
 // isForeignLoss reports whether the partition has the writes of some of decrees, which a donor omits as lost.
 func (s *Salvager) isForeignLoss(decrees model.DecreeRange) bool {
 	containsDecrees := func(lost model.DecreeRange) bool { return lost.First <= decrees.First && decrees.Last <= lost.Last }
-	// A restored record lists no lost entry of its source, and the restore has omitted the same writes.
-	return !s.attempts[0].usesSource && !slices.ContainsFunc(s.replica.GetRecord().LostEntries, containsDecrees) &&
+	return !slices.ContainsFunc(s.replica.GetRecord().LostEntries, containsDecrees) &&
 		!slices.ContainsFunc(s.replica.GetManifest().LostEntries, containsDecrees)
 }
 

@@ -98,7 +98,7 @@ func diagnoseKeys(o operation, lookup *keyLookup) error {
 	events := &api.EventPage{}
 	if diagnosis.Provisional {
 		o.PrintErrln("Losses that are already approved are not included.")
-	} else if events, err = o.client.ListEvents(o.Context(), lookup.since); err != nil {
+	} else if events, err = o.client.QueryEvents(o.Context(), api.EventQuery{Since: lookup.since, IncludesSeals: true}); err != nil {
 		return err
 	}
 	index := triage.NewLossIndex(diagnosis, events.Approvals)
@@ -109,6 +109,7 @@ func diagnoseKeys(o operation, lookup *keyLookup) error {
 	if count := len(events.MissingReports); count > 0 {
 		o.PrintErrf("Approved loss reports of %s are no longer stored, so all earlier writes there count as at risk.\n", formatCount(count, "partition"))
 	}
+	index.AddProvenSeals(events.Seals)
 	for _, restored := range events.Restores {
 		index.AddRestoredHistory(restored)
 	}
@@ -189,6 +190,8 @@ func describeKeyRisk(risk *triage.KeyRisk) string {
 		return "the restored cluster lacks the write at " + triage.FormatPoint(*risk.Receipt)
 	case risk.PrecedesRestore && risk.Match == triage.MatchPartition:
 		return fmt.Sprintf("the restored cluster may lack its writes before %s, if there were any", triage.FormatTime(risk.ToTime))
+	case risk.IsVoid && !risk.Approved:
+		return fmt.Sprintf("the partition was recovered from disks that had lost the write at %s: look for it with `salvor quarantine export`", triage.FormatPoint(*risk.Receipt))
 	}
 	consequence := "an approval would lose"
 	if risk.Approved {

@@ -49,6 +49,8 @@ type KeyRisk struct {
 	Approved bool `json:"approved,omitempty"`
 	// PrecedesRestore is set if the restore of this cluster from an archive lacks the write, or may lack one of the key.
 	PrecedesRestore bool `json:"precedes_restore,omitempty"`
+	// IsVoid is set if a recovery without an approval has ended the history before the write.
+	IsVoid bool `json:"void,omitempty"`
 	// IsUnexamined is set if the diagnosis lacks the evidence of the partition's server.
 	IsUnexamined bool `json:"-"`
 }
@@ -61,6 +63,8 @@ type indexedLoss struct {
 	missing *api.MissingReports
 	// restored, if it is set, does the same.
 	restored *api.RestoredHistory
+	// seal, if it is set, does the same.
+	seal *api.ProvenSeal
 	// isUnexamined is set if there is no report, and every key matches.
 	isUnexamined bool
 }
@@ -101,6 +105,13 @@ func NewLossIndex(diagnosis *api.Diagnosis, approvals []api.Approval) LossIndex 
 func (x LossIndex) AddMissingReports(missing api.MissingReports) {
 	loss := indexedLoss{Loss: api.Loss{ToTime: missing.Before}, isApproved: true, missing: &missing}
 	x[missing.Partition] = append(x[missing.Partition], loss)
+}
+
+// AddProvenSeals puts each write at risk whose receipt one of seals voids. Only a fault outside the fault model loses such a write.
+func (x LossIndex) AddProvenSeals(seals []api.ProvenSeal) {
+	for index := range seals {
+		x[seals[index].Partition] = append(x[seals[index].Partition], indexedLoss{seal: &seals[index]})
+	}
 }
 
 // AddRestoredHistory puts every write of the source cluster at risk that restored does not keep.
@@ -155,6 +166,7 @@ func (x LossIndex) AssessKey(query KeyQuery) KeyRisk {
 		if loss.ToTime.After(risk.ToTime) {
 			risk.ToTime = loss.ToTime
 		}
+		risk.IsVoid = risk.IsVoid || loss.seal != nil
 		risk.IsUnexamined = risk.IsUnexamined || loss.isUnexamined
 		risk.PrecedesRestore = risk.PrecedesRestore || loss.restored != nil
 		risk.AtRisk, risk.Match, risk.Approved = true, max(risk.Match, match), risk.Approved || loss.isApproved
@@ -166,6 +178,12 @@ func (x LossIndex) AssessKey(query KeyQuery) KeyRisk {
 func (l *indexedLoss) matchDecrees(query *KeyQuery) Match {
 	if l.isUnexamined {
 		return MatchPartition
+	}
+	if l.seal != nil {
+		if query.Receipt != nil && query.Receipt.Ballot < l.seal.Fence && query.Receipt.Decree > l.seal.Decree {
+			return MatchReceipt
+		}
+		return MatchNone
 	}
 	if l.restored != nil {
 		return matchRestoredHistory(l.restored, query.Receipt)

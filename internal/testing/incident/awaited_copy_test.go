@@ -1,15 +1,18 @@
 package incident
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -362,5 +365,42 @@ func TestSalvageRefusesTheApprovalsOfAnotherBranch(t *testing.T) {
 		}
 		require.Positive(s.t, replyCount)
 		require.Positive(s.t, countLostBlocks(s.a))
+	})
+}
+
+// c has answered the last periodic repair, and its sector becomes readable again just before the approval.
+func TestApprovalRepeatsARepairThatEveryHolderHasAnswered(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		writes := s.writeTable(20)
+		path := getFirstSector(s.getManifest().Files[0]).File
+		intact := s.readFile(s.c, path)
+		s.loseBlock(0)
+		loss := s.diagnosePartition(0).Loss
+		file, err := s.c.Disk.FS().Open(path)
+		require.NoError(s.t, err)
+		require.NoError(s.t, errors.Join(vfs.WriteDurablyAt(file, intact[:vfs.SectorSize], 0), file.Close()))
+		s.approveLoss(0, loss)
+		s.requireRepairWithoutDeletion(writes)
+	})
+}
+
+// The primary lacks descriptors for a moment after each of the tables that its last salvage writes. One of those moments fails
+// only the flush that would install them.
+func TestApprovalDeletesNothingAfterAFailedFlushOfSalvagedTables(t *testing.T) {
+	runVariants(t, donorOptions, map[string]int{"first table": 1, "second table": 2}, func(s *scenario, tableCount int) {
+		s.writeArchivedHistory()
+		loss := s.reportBlockWithoutWarning()
+		s.Store.Filter = nil
+		s.writeKey()
+		countTables := func() int {
+			return len(slices.DeleteFunc(s.listFiles(s.a, "tables"), func(name string) bool { return !strings.HasSuffix(name, ".table") }))
+		}
+		tableCount += countTables()
+		s.startTool(loss.Token)
+		s.waitUntil("the salvage has written the table", func() bool { return countTables() >= tableCount })
+		s.a.Disk.SetDenial(fault.Denial{Descriptors: true})
+		s.Run(quietPeriod)
+		s.a.Disk.SetDenial(fault.Denial{})
+		s.verifyApprovedKeysAreKept()
 	})
 }

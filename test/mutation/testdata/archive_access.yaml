@@ -111,7 +111,7 @@
   text: 'case check.mustRepeat:'
   replacement: 'case false:'
   package: testing/incident
-  test: TestApprovalDeletesNothingAfterAFailedWriteOfSalvagedTables
+  test: TestApprovalDeletesNothingAfterAFailedFlushOfSalvagedTables
 - name: empty_directory_needs_a_waiver
   file: meta/lossapproval/approver.go
   text: 'case a.surveyor.LacksDirectoryWaiver(&findings[0], token):'

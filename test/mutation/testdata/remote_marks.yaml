@@ -84,7 +84,7 @@
   test: TestStopOfAnUnregisteredRunDoesNotExtendTheLog
 - name: remote_mark_end_of_same_disk
   file: meta/state/mark_holders.go
-  text: ' && marked.Generation == n.Generation'
+  text: ' || marked.Generation != n.Generation'
   replacement: ''
   package: meta/state
   test: TestEndedRunKeepsItsHoldersAndItsEnd

@@ -207,7 +207,7 @@
   text: 'a.env.Tables.RetryLostBlocks(a.partition, a.replica.GetManifest(),'
   replacement: 'a.env.Tables.RetryLostBlocks(a.partition, &model.Manifest{},'
   package: testing/incident
-  test: TestApprovedBlockIsRepairedBeforeItsDeletion
+  test: TestApprovalRepeatsARepairThatEveryHolderHasAnswered
 - name: deletion_needs_located_keys
   file: node/approval/applier.go
   text: 'a.env.Tables.GetLocatedBlocks('
