@@ -13,6 +13,4 @@ so a range examines only those that it passes. The limit on reads is 131,072 ele
 **Measurement.** `go test ./internal/kv -run '^$' -bench Largest` has the costliest transactions that we could build. On a machine with a load of 130 on 32 cores, the slowest took 570 ms with only
 the counting and the B-tree, and 160 ms with the whole fix, at a load of 100. A lease lasts 400 ms.
 
-**Open.** The first read of a collection sorts its operations in the log, which no limit of the transaction bounds.
-
 **Tests.** `TestCostlyCommandsCountTowardTheLimits`, `TestRangeCountsOnlyTheChangesThatItPasses`.

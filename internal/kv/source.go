@@ -83,6 +83,9 @@ func (s *source) findElementVersion(collection transaction.Collection, name []by
 
 func (s *source) ListElements(collection transaction.Collection, selected transaction.Range) []transaction.Element {
 	logged := s.index.sortElements(s.entries, collection)
+	if s.index.isBehind {
+		return nil
+	}
 	newer := logged.listElements(s.entries, &selected)
 	if !s.hasStoredElements(collection) {
 		return newer
@@ -101,7 +104,9 @@ func (s *source) ListElements(collection transaction.Collection, selected transa
 func (s *source) IsComplete(collection transaction.Collection, checksum uint64) bool {
 	isComplete, isKnown := s.machine.findVerdict(collection.Prefix)
 	if !isKnown {
-		s.reads.addCheck(s.machine, collection, s.entries, s.index.sortElements(s.entries, collection), checksum)
+		if logged := s.index.sortElements(s.entries, collection); !s.index.isBehind {
+			s.reads.addCheck(s.machine, collection, s.entries, logged, checksum)
+		}
 	}
 	return isComplete || !isKnown
 }

@@ -74,9 +74,13 @@ func (m *Machine) evaluateTransaction(write *Write, wait ExpiryWait, result *Res
 	run.view.ShareRequest(write.Entry.Value)
 	run.replies = resetBuffer(run.replies)
 	run.replayRecords = replayRecords{}
-	isExecuted := run.source.err == nil && m.executeWithRecovery(run, write, &result.Response)
+	isExecuted := run.source.err == nil && !m.transactions.isBehind && m.executeWithRecovery(run, write, &result.Response)
 	result.Barrier, result.StoredExpiry, result.StoredSize = run.source.barrier, run.source.storedExpiry, run.source.storedSize
 	switch err := cmp.Or(run.source.err, run.view.GetError()); {
+	case m.transactions.isBehind: // The load is empty, and only lets the event loop continue.
+		reads.startRun(reads.manifest)
+		write.reads = new(*reads)
+		return OutcomeNeedsTables
 	case reads.hasMisses() && reads.loadCount >= maxLoadCount:
 		return refuseTransaction(result, wire.StatusTryAgain, "the transaction's keys change faster than they can be read from the disk")
 	case reads.hasMisses():

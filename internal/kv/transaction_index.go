@@ -12,6 +12,9 @@ import (
 // maxUnsortedCount is the number of a collection's operations that a lookup searches without sorting them.
 const maxUnsortedCount = 8
 
+// maxIndexedCount bounds the operations of the log that one run indexes and sorts, so that a long log takes several iterations of the event loop.
+const maxIndexedCount = 1 << 15
+
 // transactionIndex has the state of each table key that the entries before end write, committed or not. An entry costs one map operation
 // for each user's key, and a collection that is only appended to is never sorted.
 type transactionIndex struct {
@@ -21,6 +24,9 @@ type transactionIndex struct {
 	links    []elementLink
 	outcomes map[string]location
 	end      int
+	// indexedCount counts the operations of the present run. isBehind is set once that has left some for the next run, and is therefore void.
+	indexedCount int
+	isBehind     bool
 	// previousKeyCount is the length that keys had before the last reset.
 	previousKeyCount int
 }
@@ -48,15 +54,16 @@ type sortedElements struct {
 
 func (x *transactionIndex) reset() { *x = transactionIndex{previousKeyCount: len(x.keys)} }
 
-// extend adds the entries from end on. The results of findKey are invalid afterwards.
+// extend starts a run, and adds the entries from end on. The results of findKey are invalid afterwards.
 func (x *transactionIndex) extend(entries []model.Entry) {
 	if x.indexes == nil {
 		x.indexes, x.keys, x.outcomes = make(map[string]int32, x.previousKeyCount), make([]loggedKey, 0, x.previousKeyCount), make(map[string]location)
 	}
-	for ; x.end < len(entries); x.end++ {
+	for x.indexedCount = 0; x.end < len(entries) && x.indexedCount < maxIndexedCount; x.end++ {
 		var owner *loggedKey
 		entry := &entries[x.end]
 		for offset, operation := range entry.Operations() {
+			x.indexedCount++
 			switch current := (location{int32(x.end), int32(offset)}); {
 			case operation.Type == model.TypeOutcome:
 				x.outcomes[viewString(operation.Key)] = current
@@ -68,6 +75,7 @@ func (x *transactionIndex) extend(entries []model.Entry) {
 			}
 		}
 	}
+	x.isBehind = x.end < len(entries)
 }
 
 func (x *transactionIndex) addKey(operation *model.Operation, newest location) *loggedKey {
@@ -99,7 +107,9 @@ func (x *transactionIndex) findElement(entries []model.Entry, collection transac
 		return location{}, false
 	}
 	if key.unsortedCount > maxUnsortedCount {
-		x.sortElements(entries, collection)
+		if x.sortElements(entries, collection); x.isBehind {
+			return location{}, false
+		}
 	}
 	for link, count := key.lastLink, key.unsortedCount; count > 0; link, count = x.links[link].previous, count-1 {
 		if found = x.links[link].location; bytes.Equal(found.getOperation(entries).Key[len(collection.Prefix):], name) {
@@ -109,19 +119,23 @@ func (x *transactionIndex) findElement(entries []model.Entry, collection transac
 	return key.sorted.findLocation(name)
 }
 
-// sortElements returns all operations on the elements of collection, which is its owner's newest, or nil.
+// sortElements returns all operations on the elements of collection, which is its owner's newest, or nil. It may set isBehind instead.
 func (x *transactionIndex) sortElements(entries []model.Entry, collection transaction.Collection) *sortedElements {
 	key := x.findKey(collection.Owner)
-	if key == nil {
+	if key == nil || x.isBehind {
 		return nil
 	}
 	if key.sorted == nil && key.unsortedCount > 0 {
 		key.sorted = &sortedElements{}
 	}
-	unsorted := make([]location, key.unsortedCount)
-	for ; key.unsortedCount > 0; key.lastLink, key.unsortedCount = x.links[key.lastLink].previous, key.unsortedCount-1 {
-		unsorted[key.unsortedCount-1] = x.links[key.lastLink].location
+	unsorted := make([]location, min(int(key.unsortedCount), max(maxIndexedCount-x.indexedCount, 0)))
+	for link, index := key.lastLink, int(key.unsortedCount)-1; index >= 0; link, index = x.links[link].previous, index-1 {
+		if index < len(unsorted) {
+			unsorted[index] = x.links[link].location
+		}
 	}
+	key.unsortedCount -= int32(len(unsorted))
+	x.indexedCount, x.isBehind = x.indexedCount+len(unsorted), key.unsortedCount > 0
 	for _, next := range unsorted {
 		operation := next.getOperation(entries)
 		key.sorted.addOperation(viewString(operation.Key[len(collection.Prefix):]), next, operation.Type == model.TypeNone)

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -26,6 +28,19 @@ func TestCommandsLoadNoUnusedValue(t *testing.T) {
 	p.flushLog()
 	keys := formatNumbers(" k%d", 0, 40)
 	p.runTransaction("EXISTS"+keys+"\nGET k39\nDEL"+keys, func() {})
+}
+
+func TestLongLogIsIndexedInSeveralRuns(t *testing.T) {
+	p := newTestPartition(t)
+	for first := 0; first < 4*maxIndexedCount; first += 8192 {
+		p.runTransaction("RPUSH list"+formatNumbers(" %d", first, 8192)+"\nLSET list 7 "+fmt.Sprint(first)+"\nLPOP list", func() {})
+	}
+	for _, lines := range []string{"LRANGE list -2 -1\nLRANGE list 0 9", "LINDEX list 6"} {
+		p.machine.ResetIndex()
+		runCount := 1
+		p.runTransaction(lines, func() { runCount++ })
+		require.GreaterOrEqual(t, runCount, 8, "runs of %q", lines)
+	}
 }
 
 // BenchmarkLargestTransactions measures how long one run occupies the event loop. A lease lasts 400 ms.
