@@ -14,3 +14,6 @@ restored the older value of all 40 keys, and `diagnose --keys` called 40 of 560 
 **Cost.** An upgrade widens reports that operators have already approved to every earlier receipt, and prevents their replay, also in clusters that never forked.
 
 **Rejected.** Widening them only once a disk of the other branch returns. Until then, or if it never does, `diagnose --keys` would still call that branch's receipts safe.
+
+**Confirmed** on real processes, one run each. 56ceeca ran the fork and the rebuild. After the upgrade, the replay of 3dd9de4 overwrote 40 of 40 later writes, and this one none: 545 writes were `undecidable`.
+Neither called one of those 40 lost receipts safe, so that run does not show the fix of the lookup.

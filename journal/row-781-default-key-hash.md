@@ -13,3 +13,5 @@ The cluster file's hash is wrong after a restore.
 **Checked, and correct.** `inspect` maps no key. `restore` takes the hash from the archive's descriptor. The program of 56ceeca refuses a `slot` archive
 ("holds no archive"). A cluster that was bootstrapped with `crc32` and then restored to `slot` keeps its first descriptor, which that program does
 find, but it then refuses the records of cluster version 4, and changes nothing.
+
+**Confirmed** on real processes: with wiped members of a `slot` cluster, with and without nodes, `status` never said `crc32`, and `diagnose --key` refused.

@@ -56,6 +56,23 @@ func TestPrimaryRefusesEachUnsafeReplay(t *testing.T) {
 	requireResult(model.ReplayApplied, "RPUSH events last", plain, model.Replay{Decree: 13, Guards: guards})
 	requireResult(model.ReplayApplied, "RPUSH events first", plain, model.Replay{Decree: 9, IsCopy: true, Guards: guards})
 	requireResult(model.ReplayFollowsEntry, "RPUSH events new", plain, model.Replay{Decree: 12, IsCopy: true, Guards: guards})
+	// No later write supersedes the removal of a key that may hold older content.
+	runWrite := func(text string) model.Decree { return model.Decree(s.sendTransaction("", text).Receipt.Decree) }
+	since := runWrite("RPUSH kept a")
+	runWrite("RPUSH kept b")
+	requireResult(model.ReplayNotSuperseded, "DEL kept", plain, model.Replay{Decree: 14, Since: since})
+	runWrite("RPUSH extended a; SET counter 1")
+	requireResult(model.ReplayApplied, "INCR counter", plain, model.Replay{Decree: 15})
+	requireResult(model.ReplayNotSuperseded, "SET counter 0", plain, model.Replay{Decree: 16})
+	requireResult(model.ReplayApplied, "RPUSH extended b", plain, model.Replay{Decree: 17})
+	requireResult(model.ReplayApplied, "HSET created f a", plain, model.Replay{Decree: 18})
+	runWrite("RPUSH extended c; HSET created g b")
+	requireResult(model.ReplayNotSuperseded, "DEL extended", plain, model.Replay{Decree: 19})
+	requireResult(model.ReplayNotSuperseded, "DEL created", plain, model.Replay{Decree: 20})
+	requireResult(model.ReplayApplied, "HSET restored f a", plain, model.Replay{Decree: 21, IsCopy: true})
+	requireResult(model.ReplayNotSuperseded, "HSET restored g b", plain, model.Replay{
+		Decree: 23, IsCopy: true, Guards: []model.ReplayGuard{{Key: []byte("restored"), LostIncarnation: 23}},
+	})
 	for _, invalid := range [][]byte{[]byte("garbage"), model.Append(nil, &plain)} {
 		_, err := sendReplay("INCR new", plain, model.Replay{Decree: 9, Following: []model.ReplayPart{{Key: []byte("new"), Transaction: invalid}}})
 		require.ErrorIs(t, err, router.ErrInvalid)

@@ -189,6 +189,11 @@ func (r *lossReplay) findLoss(matches func(*api.Loss) bool) *api.Loss {
 	return nil
 }
 
+// findApproval returns the approval of loss, which is a result of findLoss.
+func (r *lossReplay) findApproval(loss *api.Loss) *api.Event {
+	return &r.Approvals[slices.IndexFunc(r.Approvals, func(approval api.Event) bool { return approval.Loss == loss })]
+}
+
 func (r *lossReplay) findLossOfWrite(ballot model.Ballot, decree model.Decree) *api.Loss {
 	return r.findLoss(func(loss *api.Loss) bool { return loss.HasReceipt(ballot, decree) })
 }

@@ -140,6 +140,11 @@ func (r *lossReplay) sendWrite(ctx context.Context, write *candidate) (Outcome, 
 			return OutcomeUndecidable, err
 		}
 	}
+	if r.mayLackLaterWrites(write) && !r.DryRun && !write.isUncertain {
+		if result, err := r.sendAsTransaction(ctx, write); err != nil || result.Outcome == OutcomeApplied {
+			return result.Outcome, err
+		}
+	}
 	response, err := r.Store.Execute(ctx, r.newRequest(write))
 	switch {
 	case err != nil:
@@ -154,27 +159,53 @@ func (r *lossReplay) sendWrite(ctx context.Context, write *candidate) (Outcome, 
 	if isPresent, err := r.isPresent(ctx, write); err != nil || isPresent {
 		return OutcomePresent, err
 	}
-	if hasLostValue, err := r.hasLostValue(ctx, write); err != nil || response.Verdict == wire.VerdictUndecidable || hasLostValue {
-		return OutcomeUndecidable, err
+	if response.Verdict == wire.VerdictUndecidable {
+		return OutcomeUndecidable, nil
 	}
 	return r.decideChangedKey(ctx, write)
 }
 
-// decideChangedKey asks the primary whether a later write has superseded write, if its key is a collection or the
-// application has resent a lost transaction. A later write of an element leaves the other elements, which write would have removed.
-func (r *lossReplay) decideChangedKey(ctx context.Context, write *candidate) (Outcome, error) {
-	comparison := router.Request{Operation: wire.OperationExists, Key: write.Key, Options: &wire.Options{Condition: wire.ConditionEqual}}
-	if _, err := r.Store.Execute(ctx, comparison); !errors.Is(err, router.ErrWrongType) && (err != nil || len(r.resends) == 0) {
-		return OutcomeChanged, err
-	}
+// mayLackLaterWrites reports whether no item is from the last write set before the loss of write. A disk with a later write of the key
+// may then still return, and its replay must be able to tell this one from a client's write.
+func (r *lossReplay) mayLackLaterWrites(write *candidate) bool {
+	writeSet := r.findApproval(write.loss).WriteSet
+	return r.HasTransactions && !write.isInferred &&
+		!slices.ContainsFunc(r.Items, func(item api.QuarantineItem) bool { return slices.Contains(writeSet, item.Node) })
+}
+
+// sendAsTransaction has the primary decide a plain write from its records of earlier replays, and record this one. The result has no
+// outcome if the credential may send only plain requests.
+func (r *lossReplay) sendAsTransaction(ctx context.Context, write *candidate) (Result, error) {
 	t := r.convertEntry(write)
-	t.request.Replay.Mode = model.ReplayMerge // The query applies nothing.
-	results, err := r.sendTransaction(ctx, t, true)
-	if err != nil || !results[0].Outcome.NeedsReview() {
-		return OutcomeChanged, err
+	t.request.Replay.Mode = model.ReplayMerge // An uncertain write is only queried.
+	addExpiries([]*lostTransaction{t})
+	results, err := r.sendTransaction(ctx, t, r.DryRun || write.isUncertain)
+	if errors.Is(err, router.ErrForbidden) {
+		return Result{}, nil
+	} else if err != nil {
+		return Result{}, err
 	}
-	write.reviewReason = results[0].Reason
-	return results[0].Outcome, nil
+	return results[0], nil
+}
+
+// decideChangedKey finds whether a later write has superseded write. The change may be the replay or the resend of an earlier lost write,
+// or that of one element, which leaves the others that write would have removed.
+func (r *lossReplay) decideChangedKey(ctx context.Context, write *candidate) (Outcome, error) {
+	if r.HasTransactions && !write.isInferred {
+		switch result, err := r.sendAsTransaction(ctx, write); {
+		case err != nil:
+			return "", err
+		case result.Outcome == OutcomeApplied && write.isUncertain:
+			return OutcomeUndecidable, nil
+		case result.Outcome == OutcomeApplied || result.Outcome.NeedsReview():
+			write.reviewReason = result.Reason
+			return result.Outcome, nil
+		}
+	}
+	if hasLostValue, err := r.hasLostValue(ctx, write); err != nil || hasLostValue {
+		return OutcomeUndecidable, err
+	}
+	return OutcomeChanged, nil
 }
 
 func (r *lossReplay) newRequest(write *candidate) router.Request {

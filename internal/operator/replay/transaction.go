@@ -81,7 +81,7 @@ func (r *lossReplay) newTransaction(write candidate) *lostTransaction {
 func (r *lossReplay) setOutcome(t *lostTransaction, outcome *api.QuarantinedWrite) {
 	t.request.IdempotencyID, t.request.Replay.Outcome = outcome.Name, outcome.Value
 	t.keys = slices.Insert(slices.DeleteFunc(t.keys, func(key api.Text) bool { return string(key) == string(outcome.Key) }), 0, outcome.Key)
-	approval := r.Approvals[slices.IndexFunc(r.Approvals, func(approval api.Event) bool { return approval.Loss == t.loss })]
+	approval := r.findApproval(t.loss)
 	t.request.Replay.ResendExpiry = max(outcome.ExpiresAt, model.ClusterTime(approval.Time.Add(model.IdempotencyRetention-clockMargin).UnixMilli()))
 }
 

@@ -141,19 +141,19 @@
   text: 'return key.Exists && incarnation != 0'
   replacement: 'return false && incarnation != 0'
   package: ../test/process
-  test: TestLostTransactionsAreReplayedOnceOrListed
+  test: TestPrimaryRefusesEachUnsafeReplay
 - name: replay_lists_an_assignment_after_a_resend
   file: kv/replay.go
   text: 'r.repeatsEarlierWrite(key, key.Decree, r.Decree)'
   replacement: 'false'
   package: ../test/process
-  test: TestLostTransactionsAreReplayedOnceOrListed
+  test: TestPrimaryRefusesEachUnsafeReplay
 - name: replay_lists_a_collection_that_a_resend_has_restored
   file: kv/replay.go
   text: 'r.IsCopy && incarnation > r.Since &&'
   replacement: 'false &&'
   package: ../test/process
-  test: TestLostTransactionsAreReplayedOnceOrListed
+  test: TestPrimaryRefusesEachUnsafeReplay
 - name: replay_lists_the_plain_delete_of_a_kept_collection
   file: operator/replay/send.go
   text: 'return r.decideChangedKey(ctx, write)'
