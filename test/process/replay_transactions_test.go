@@ -363,6 +363,15 @@ func TestLostTransactionsAreReplayedOnceOrListed(t *testing.T) {
 	}
 }
 
+// expireKeys advances the clocks by two hours, and confirms that jump until keys have expired.
+func (s lossScript) expireKeys(tag, keys string) {
+	require.NoError(s.t, s.ShiftClock(2*time.Hour, "all"))
+	require.Eventually(s.t, func() bool {
+		s.runCommand(new(any), "clock", "confirm")
+		return s.runTransaction(tag, "EXISTS "+keys) == "0"
+	}, testTimeout, 50*time.Millisecond)
+}
+
 // The lost write has extended the expiry, so the kept value, which its increment needs, has expired since.
 func TestIncrementOfAnExpiredCounterIsListed(t *testing.T) {
 	t.Parallel()
@@ -372,8 +381,7 @@ func TestIncrementOfAnExpiredCounterIsListed(t *testing.T) {
 	s.killStaleCopy()
 	s.runTransaction("n", "INCR @n; PERSIST @n")
 	s.approveLoss()
-	require.NoError(t, s.ShiftClock(2*time.Hour, "all"))
-	require.Eventually(t, func() bool { return s.runTransaction("n", "EXISTS @n") == "0" }, testTimeout, 10*time.Millisecond)
+	s.expireKeys("n", "@n")
 	require.Equal(t, "undecidable 0", s.runReplay()["n"]+s.runTransaction("n", "EXISTS @n"))
 }
 
@@ -387,8 +395,7 @@ func TestWriteThatReadsAnExpiredKeyIsListed(t *testing.T) {
 		s.runTransaction("k", text)
 	}
 	s.approveLoss()
-	require.NoError(t, s.ShiftClock(2*time.Hour, "all"))
-	require.Eventually(t, func() bool { return s.runTransaction("k", "EXISTS @a @b @l") == "0" }, testTimeout, 10*time.Millisecond)
+	s.expireKeys("k", "@a @b @l")
 	require.Equal(t, "undecidable undecidable undecidable ", s.runReplay()["k"])
 }
 
