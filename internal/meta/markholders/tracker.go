@@ -56,6 +56,8 @@ type nodeState struct {
 	proposed *metastate.HolderChange
 	// expectedCount is the number of holders that the last search aimed for.
 	expectedCount int
+	// lackedPeers is set if the node was in no open write set at the last search.
+	lackedPeers bool
 	// searchAt is the time of the next search for further or better holders. It is valid for searchedRun and searchedLimit.
 	searchAt      time.Duration
 	searchedAt    time.Duration
