@@ -10,9 +10,16 @@ import (
 )
 
 func TestMembersChangeFromTheFinalizationOn(t *testing.T) {
-	archive, err := os.ReadFile(goldenDirectory{name: "stopped"}.getArchivePath(lastRelease))
+	binary := buildBinary(t, "../..")
+	for _, commit := range []string{thirdRelease, lastRelease} {
+		t.Run(commit, func(t *testing.T) { verifyMemberChange(t, binary, commit) })
+	}
+}
+
+func verifyMemberChange(t *testing.T, binary, commit string) {
+	archive, err := os.ReadFile(goldenDirectory{name: "stopped"}.getArchivePath(commit))
 	require.NoError(t, err)
-	c := &cluster{t: t, binary: buildBinary(t, "../.."), directory: extractArchive(t, archive)}
+	c := &cluster{t: t, binary: binary, directory: extractArchive(t, archive)}
 	c.assignFreePorts()
 	localtest.PrintLogsOnFailure(t, c.directory)
 	t.Cleanup(c.killProcesses)

@@ -16,18 +16,7 @@ func TestForcedRebuildKeepsTheDataOfEachRelease(t *testing.T) {
 	for _, commit := range []string{firstRelease, secondRelease, thirdRelease} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
-			archive, err := os.ReadFile(goldenDirectory{name: "stopped"}.getArchivePath(commit))
-			require.NoError(t, err)
-			c := &cluster{t: t, binary: binary, directory: extractArchive(t, archive)}
-			c.assignFreePorts()
-			for _, name := range c.listProcesses() {
-				if !isNode(name) {
-					require.NoError(t, os.RemoveAll(filepath.Join(c.directory, name, "data")))
-				}
-			}
-			localtest.PrintLogsOnFailure(t, c.directory)
-			t.Cleanup(c.killProcesses)
-			c.startProcesses(createSharedMemoryDirectory(t))
+			c := startWithoutMetadata(t, binary, commit)
 			c.waitForSuccess("meta rebuild --force")
 			c.waitUntil("every partition has a loss report", func() string {
 				diagnosed := c.getPartitions("diagnose")
@@ -40,4 +29,29 @@ func TestForcedRebuildKeepsTheDataOfEachRelease(t *testing.T) {
 			c.requireOutputs(map[string]any{"status": map[string]any{"cluster_version": 4.0}})
 		})
 	}
+}
+
+func TestRebuildOfTheLastReleaseIsProven(t *testing.T) {
+	t.Parallel()
+	c := startWithoutMetadata(t, buildBinary(t, "../.."), lastRelease)
+	c.waitForSuccess("meta rebuild")
+	c.requireReplies(c.readExpectation().Replies)
+	c.waitForHealthyCount(partitionCount)
+}
+
+// startWithoutMetadata starts binary on a golden directory of commit, without the data of its members.
+func startWithoutMetadata(t *testing.T, binary, commit string) *cluster {
+	archive, err := os.ReadFile(goldenDirectory{name: "stopped"}.getArchivePath(commit))
+	require.NoError(t, err)
+	c := &cluster{t: t, binary: binary, directory: extractArchive(t, archive)}
+	c.assignFreePorts()
+	for _, name := range c.listProcesses() {
+		if !isNode(name) {
+			require.NoError(t, os.RemoveAll(filepath.Join(c.directory, name, "data")))
+		}
+	}
+	localtest.PrintLogsOnFailure(t, c.directory)
+	t.Cleanup(c.killProcesses)
+	c.startProcesses(createSharedMemoryDirectory(t))
+	return c
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
@@ -68,8 +69,9 @@ func verifyRollingUpgrades(t *testing.T, commit, newBinary string) {
 }
 
 func startRollingCluster(t *testing.T, oldBinary, newBinary string, oldVersion float64, holderCount int) *rollingCluster {
+	// The directory is on tmpfs, because verifyCommands permits no error, and other programs can stall a disk.
 	c := &rollingCluster{
-		cluster: &cluster{t: t, binary: oldBinary, directory: t.TempDir()}, oldBinary: oldBinary, newBinary: newBinary,
+		cluster: &cluster{t: t, binary: oldBinary, directory: createSharedMemoryDirectory(t)}, oldBinary: oldBinary, newBinary: newBinary,
 		oldVersion: oldVersion, expected: replies{},
 	}
 	c.requireSuccess(nil, "init --cluster %s --nodes 4 --racks 4 --partitions %d --set log_size=4MiB --set mark_holders=%d",
@@ -81,7 +83,11 @@ func startRollingCluster(t *testing.T, oldBinary, newBinary string, oldVersion f
 	localtest.PrintLogsOnFailure(t, c.directory)
 	t.Cleanup(c.killProcesses)
 	c.startProcesses(c.sharedMemoryDirectory)
-	c.waitForSuccess("bootstrap") // Its timeout can end before the processes have created their files.
+	c.waitUntil("the bootstrap succeeds", func() string { // Its timeout can end before the processes have started.
+		exitCode, output := c.runCommand(nil, "bootstrap")
+		require.True(t, exitCode == 0 || admin.IsRepeatableBootstrapFailure(output), "salvor bootstrap: %s", output)
+		return describeUnless(exitCode == 0, output)
+	})
 	c.verifyService("the bootstrap")
 	return c
 }
@@ -208,13 +214,10 @@ func (c *rollingCluster) verifyCommands(binary string) {
 	} {
 		c.waitForSuccess(commandLine)
 	}
-	// A stalled disk can time writes out, and remove backups. Any other error fails at once.
-	c.waitUntil("a load has writes and no error", func() string {
-		var report loadReport
-		c.requireSuccess(&report, "load --duration 300ms --rate 300 --conditional-share 0.5 --no-history")
-		require.Subset(c.t, []string{"TRYAGAIN", "UNKNOWN", "READONLY"}, slices.Collect(maps.Keys(report.Total.Errors)))
-		return describeUnless(report.Total.Writes.Count > 0 && len(report.Total.Errors) == 0, report.Total)
-	})
+	var report loadReport
+	c.requireSuccess(&report, "load --duration 300ms --rate 300 --conditional-share 0.5 --no-history")
+	require.Positive(c.t, report.Total.Writes.Count)
+	require.Empty(c.t, report.Total.Errors)
 }
 
 type loadReport struct {
