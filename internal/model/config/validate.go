@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
@@ -17,6 +18,8 @@ const (
 	MaxNodeCount      = 4096
 	MaxPartitionCount = 1 << 20
 	maxNameLength     = 63
+	// maxIsolationTimeout keeps twice the timeout, added to a clock reading, within a time.Duration.
+	maxIsolationTimeout = 876_000 * time.Hour
 )
 
 // Validate returns an error that names the first invalid field.
@@ -98,6 +101,9 @@ func findInvalidSetting(s, valid Settings) *fieldError {
 		if size, isSize := value.Interface().(ByteSize); isSize && size < model.MinSettingSize {
 			return newFieldError(field.Tag.Get("yaml"), "expected at least %s, found %s", model.MinSettingSize, size)
 		}
+	}
+	if s.IsolationTimeout > maxIsolationTimeout && s.IsolationTimeout != valid.IsolationTimeout {
+		return newFieldError("isolation_timeout", "expected at most %s, found %s", maxIsolationTimeout, s.IsolationTimeout)
 	}
 	if s.IsolationTimeout < s.Lease {
 		return newFieldError("isolation_timeout", "expected at least the lease of %s, found %s", s.Lease, s.IsolationTimeout)
