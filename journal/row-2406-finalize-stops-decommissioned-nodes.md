@@ -6,7 +6,7 @@ Found by an independent test of upgrades.
 
 **Cause.** The check of the programs skipped every decommissioned node.
 
-**Fix.** It includes one that runs and has a copy. `status` lists the program of one that runs.
+**Fix.** It includes one that runs and has a copy, or is in a write set. An independent test of upgrades showed that the first condition alone fails after a pause of 2 s. `status` lists the program of one that runs.
 
 **Open.** Under members of 56ceeca, an approved partition does not open while the nodes run a later program. Members of 3dd9de4 do not have that rule.
 

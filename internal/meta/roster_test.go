@@ -28,13 +28,17 @@ func TestUpgradeIsRefusedWhileAPartitionIsUnproven(t *testing.T) {
 }
 
 func TestUpgradeWaitsForADecommissionedNodeThatServes(t *testing.T) {
-	l, _ := newTestLeader()
-	for node := range testNames {
-		l.State.Nodes[node].Software.Max = model.ConfirmedLogVersion
+	for _, isSilent := range []bool{false, true} {
+		l, _ := newTestLeader()
+		for node := range testNames {
+			l.State.Nodes[node].Software.Max = model.ConfirmedLogVersion
+		}
+		l.State.Nodes[0].Software.Max, l.State.Nodes[0].Decommissioned = model.MinClusterVersion, true
+		if receiveHeartbeats(l, nil, 0, 1, 2); isSilent {
+			l.nodes.MarkStopped(l.nodes.GetSession(0))
+		}
+		var refusal error
+		l.FinalizeUpgrade(func(_ api.Upgrade, err error) { refusal = err })
+		require.ErrorContains(t, refusal, "supports version 4 on "+testNames[0], "silent: %t", isSilent)
 	}
-	l.State.Nodes[0].Software.Max, l.State.Nodes[0].Decommissioned = model.MinClusterVersion, true
-	receiveHeartbeats(l, nil, 0, 1, 2)
-	var refusal error
-	l.FinalizeUpgrade(func(_ api.Upgrade, err error) { refusal = err })
-	require.ErrorContains(t, refusal, "supports version 4 on "+testNames[0])
 }

@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
@@ -9,7 +10,7 @@ import (
 )
 
 // FinalizeUpgrade raises the cluster version to the highest that any process supports. It refuses unless every member,
-// and every node that is not decommissioned or that still runs with a copy, last ran a program that supports that version.
+// and every node that is not decommissioned or that a partition needs, last ran a program that supports that version.
 func (h *Handler) FinalizeUpgrade(done func(api.Upgrade, error)) {
 	result := api.Upgrade{PreviousVersion: h.GetDefinition().Version}
 	next, err := h.newUpgradedDefinition()
@@ -25,8 +26,7 @@ func (h *Handler) FinalizeUpgrade(done func(api.Upgrade, error)) {
 func (h *Handler) newUpgradedDefinition() (*model.Definition, error) {
 	processes := h.members.ListMembers()
 	for node, name := range h.GetDefinition().NodeNames {
-		stored, session := h.State.GetNode(model.NodeID(node)), h.nodes.GetSession(model.NodeID(node))
-		if stored.Address.Run != 0 && (!stored.Decommissioned || session.IsLive() && len(session.ListPartitions()) > 0) {
+		if stored := h.State.GetNode(model.NodeID(node)); stored.Address.Run != 0 && (!stored.Decommissioned || h.isNeeded(model.NodeID(node))) {
 			processes = append(processes, api.MetaStatus{Name: name, Software: api.Software(stored.Software)})
 		}
 	}
@@ -45,4 +45,12 @@ func (h *Handler) newUpgradedDefinition() (*model.Definition, error) {
 			h.GetDefinition().Version, next.Version, strings.Join(outdated, ", "))
 	}
 	return &next, h.commits.CheckFirstEpoch(&next)
+}
+
+// isNeeded reports whether node runs with a copy, or is in a write set although it is silent.
+func (h *Handler) isNeeded(node model.NodeID) bool {
+	session := h.nodes.GetSession(node)
+	return slices.ContainsFunc(session.ListPartitions(), func(partition model.PartitionID) bool {
+		return session.IsLive() || slices.ContainsFunc(h.GetRecord(partition).WriteSet, func(member model.Member) bool { return member.Node == node })
+	})
 }
