@@ -8,6 +8,7 @@
 | --- | --- | --- | --- |
 | A node that saw an interrupted rebuild returns | Any higher epoch halted the service | The leader assigns nothing until it has confirmed an entry that reserves a higher epoch, and then starts that epoch | `TestEpochOfAnInterruptedRebuildHaltsNothing`, `TestReplacedServiceThatMeetsAFencedNodeAssignsNothing` |
 | A rebuild is refused after its fence, and the members' own disks return | A node that could not write its identity passed the dry run | It fails the dry run. A rebuild that is refused later withdraws its epoch | `TestDryRunDoesNotCountOnANodeThatCannotSyncTheEpoch`, `TestRefusedRebuildLeavesNoFence` |
+| One node has another cluster's `metadata` directory | Nothing in it named its cluster | From cluster version 5 the catalog names the cluster and its bootstrap, and the node is refused | `TestHeldLogOfAnotherClusterHaltsNothing`, `TestDirectoryOfAnotherOwnerIsRefused` |
 | A tolerated node returns after an approval and a repeated proof | The proof ended the forced rebuild's excuse, and could not insert the leaderships that it had missed | That proof is refused | `TestNodeOfAMissedLeadershipDoesNotHaltARepeatedRebuild` |
 
 The oracle of the rollback schedules has no exception any more.
@@ -28,4 +29,4 @@ Each of the two entries restarts the leader's components. A fence of the former 
 after an approval proves nothing if the forced one has missed an election.
 
 **What remains.** The service still halts if an interrupted rebuild has fenced a quorum, or if a node has stored its first entry. Either may belong to a service that has confirmed entries.
-`meta rebuild` ends that halt.
+`meta rebuild` ends that halt. A foreign directory that was written below cluster version 5 has no owner, and cannot be told from the node's own.

@@ -85,6 +85,8 @@ const (
 	SlowThresholdVersion ClusterVersion = 5
 	// ProvenHistoryVersion permits the metadata's copy of a forced rebuild's definition, and a history in the change of a record.
 	ProvenHistoryVersion ClusterVersion = 5
+	// HeldLogOwnerVersion permits wire.HoldRequest.Origin, and with it the owner in a holder's catalog.
+	HeldLogOwnerVersion ClusterVersion = 5
 	// HolderPingVersion permits MarkHolder.IsPinged, and with it wire.HolderPing.
 	HolderPingVersion ClusterVersion = 5
 	// MissedSealVersion permits Record.MissedSeals.

@@ -74,7 +74,7 @@ func (n *Node) getLocalError() error {
 	if !isLocalError(writeErr) {
 		writeErr = nil
 	}
-	return cmp.Or(n.files.checkErr, writeErr, n.env.Tables.GetLocalError())
+	return cmp.Or(n.files.checkErr, writeErr, n.heldLog.getSummary().LocalErr, n.env.Tables.GetLocalError())
 }
 
 // noteWriteError takes the failure of a write that the node will retry. After EIO no retry proves anything.

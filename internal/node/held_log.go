@@ -51,9 +51,11 @@ func (h holderHost) SendMeta(message wire.Message) {
 	}, func() { h.Driver.SendMeta(reply) })
 }
 
-func (n *Node) openHeldLog() (err error) {
+// openHeldLog takes the definition in the identity file, which may be nil.
+func (n *Node) openHeldLog(definition *model.Definition) (err error) {
 	n.heldLog.Holder, err = holder.Open(holderHost{n.driver, n}, holder.Options{
 		FS: n.options.FS, Run: n.options.NewRun, LogSize: int64(n.options.Settings.LogSize), MinNewest: n.heldLog.loggedNewest,
+		Owner: holder.Owner{ClusterID: n.options.ClusterID, Origin: definition.GetOrigin()},
 	})
 	return err
 }

@@ -35,7 +35,9 @@ func (n *Node) loadNotices() error {
 	for _, path := range paths {
 		n.quarantine.notices.isAdded[path] = true
 		stored, err := quarantine.ReadNotice(n.options.FS, path)
-		if isDamaged(err) {
+		if found := quarantine.ParseContradiction(path); isDamaged(err) && found != nil {
+			stored = &model.Notice{Partition: found.Partition, Contradiction: found}
+		} else if isDamaged(err) {
 			stored = &model.Notice{Alarm: "a notice of writes in quarantine is unreadable", Partition: quarantine.GetNoticePartition(path)}
 		} else if err != nil {
 			return err

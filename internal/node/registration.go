@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -110,7 +111,7 @@ func (n *Node) sendRegistration() {
 	request := &wire.Register{
 		Address: n.options.Address, LastRun: identity.LastRun, Replaces: n.identity.replaces,
 		Stored: n.identity.phase == phaseCompleting, Newest: n.identity.newest, Startup: n.identity.startup,
-		Software: model.GetSoftware(), PartitionCount: n.options.PartitionCount, Origin: identity.Definition.GetOrigin(),
+		Software: model.GetSoftware(), PartitionCount: n.options.PartitionCount, Origin: cmp.Or(identity.Definition.GetOrigin(), n.heldLog.getSummary().Origin),
 		FollowsStop: n.identity.stored.Stopped && n.identity.phase == phaseRegistering,
 		IsUnstored:  n.isRunUnstored(),
 		Disk:        n.getDiskRevisions(),

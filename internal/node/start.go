@@ -34,7 +34,7 @@ func Start(driver Driver, options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := n.openHeldLog(); err != nil {
+	if err := n.openHeldLog(found.stored.Definition); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
 	if err := n.openLog(&found, scan, protection, slices.Contains(names, AcceptFile)); err != nil {

@@ -18,6 +18,8 @@ type HoldRequest struct {
 	// Entries is consecutive.
 	Entries []model.HeldEntry
 	Chunk   *model.SnapshotChunk
+	// Origin is model.Definition.Origin. It needs model.HeldLogOwnerVersion.
+	Origin uint64
 }
 
 // HoldReply answers a HoldRequest once its content is durable, or else has only Run and a Failure.

@@ -573,8 +573,8 @@ func (z *HoldReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HoldRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
@@ -613,6 +613,7 @@ func (z *HoldRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Origin)
 	return
 }
 
@@ -705,6 +706,14 @@ func (z *HoldRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Origin, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -728,5 +737,6 @@ func (z *HoldRequest) Msgsize() (s int) {
 	} else {
 		s += z.Chunk.Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }

@@ -2,6 +2,7 @@
 package commit
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -53,6 +54,8 @@ type Pipeline struct {
 	keepsEarlierEpochs bool
 	checkedBase        model.Revision
 	nextRosterCheckAt  time.Duration
+	// definition is the last committed one, or nil.
+	definition *model.Definition
 	// hasLastEntry is set by ProposeLastEntry.
 	hasLastEntry bool
 }
@@ -63,7 +66,7 @@ func NewPipeline(
 ) *Pipeline {
 	return &Pipeline{
 		View: view, proposals: proposals, nodes: nodes, outbox: outbox, partitions: partitions, definitions: definitions, machine: machine,
-		tail: tail, runs: map[string]registeredRun{}, keepsEarlierEpochs: true,
+		tail: tail, runs: map[string]registeredRun{}, keepsEarlierEpochs: true, definition: view.State.Definition,
 	}
 }
 
@@ -92,6 +95,7 @@ func (p *Pipeline) IsPending(revision model.Revision) bool {
 // so it need not decode them.
 func (p *Pipeline) HandleCommitted(position model.Revision, data []byte) error {
 	command, previous := p.proposals.ListInFlight()[len(p.pending)], p.tail.GetCommitted()
+	p.definition = cmp.Or(command.Definition, p.definition)
 	revision := p.State.GetNextRevision(previous, position, command)
 	if revision.Epoch.IsZero() || command.Rebuild != nil || command.Start.ChangesEpoch() {
 		p.ApplyAllPendingEntries()

@@ -61,11 +61,16 @@ func (c *Cluster) mayBeRefuted(proof *model.DiskProof) bool {
 	})
 }
 
-// awaitLiveHolders reports whether a proof from restarted nodes waits for a live mark holder of a witness.
+// awaitLiveHolders reports whether a proof from restarted nodes waits for a live mark holder of a witness. A proof by a mark alone
+// has no deadline for a holder that works, because the one that has answered may have been restored.
 func (p *Planner) awaitLiveHolders(record *model.Record, decision *recovery.Decision) (isAwaited bool) {
 	deadline := p.Stages.FencedAt + EvidenceTimeout
-	if !decision.IsFromDisks || p.Now >= deadline {
+	isOverdue := p.Now >= deadline
+	if !decision.IsFromDisks || isOverdue && !decision.ReliesOnMark() {
 		return false
+	}
+	if isOverdue {
+		deadline = p.Now + EvidenceTimeout // The holder may fail instead of answering.
 	}
 	for index := range decision.Survivors {
 		survivor := &decision.Survivors[index]
@@ -77,7 +82,7 @@ func (p *Planner) awaitLiveHolders(record *model.Record, decision *recovery.Deci
 			continue
 		}
 		for _, holder := range p.ListUnheardHolders(run) {
-			if p.IsLive(holder.Member.Node) {
+			if node := holder.Member.Node; p.IsLive(node) && (!isOverdue || !p.IsImpaired(node) && !p.HasLocalError(node)) {
 				isAwaited, p.actions.AwaitedNodes = true, append(p.actions.AwaitedNodes, holder.Member.Node)
 				p.setDeadline(deadline)
 			}

@@ -80,7 +80,7 @@ func (e *evidence) decide(epoch model.ServiceEpoch) (*Decision, error) {
 	command := &decision.Command
 	command.Start = &model.LeadershipStart{Kind: model.LeadershipProvenRebuild, Epoch: epoch, HeardBallot: e.getHighestBallot()}
 	if decision.Result.Proven {
-		command.Rebuild, decision.LeasePeriod = e.newProvenState(result.state), e.getUnheardLeasePeriod(result.state.Definition)
+		command.Rebuild, decision.LeasePeriod = e.newProvenState(result.state), e.getUnheardLeasePeriod(result.state)
 	} else if err := e.forceRebuild(command); err != nil {
 		return nil, err
 	}

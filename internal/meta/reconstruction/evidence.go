@@ -100,10 +100,19 @@ func (d *disk) findContradiction(lineage *model.Lineage) (fork model.Revision, f
 }
 
 // hasAppliedBeyond reports whether the disk has applied an entry that continues lineage. A node that cannot hold entries still
-// acts on them, and so may have served reads under a seal that the log lacks.
+// acts on them, and so may have served reads under a seal that the log lacks, unless it has no copy.
 func (d *disk) hasAppliedBeyond(lineage *model.Lineage) bool {
 	own := d.getLineage()
-	return d.Newest.Epoch == lineage.GetEpoch() && !lineage.Contains(d.Newest) && own.Contains(lineage.GetEnd())
+	return d.hasCopy() && d.Newest.Epoch == lineage.GetEpoch() && !lineage.Contains(d.Newest) && own.Contains(lineage.GetEnd())
+}
+
+// hasCopy reports whether a record of the disk names a copy on it that is not retired.
+func (d *disk) hasCopy() bool {
+	node, isKnown := d.Definition.FindNode(d.name)
+	return slices.ContainsFunc(d.Records, func(record *model.Record) bool {
+		own := record.FindCopy(node)
+		return !isKnown || own != nil && own.Role != model.RoleRetired
+	})
 }
 
 // checkOrigins refuses disks whose records belong to different bootstraps. It empties each disk of another bootstrap that has

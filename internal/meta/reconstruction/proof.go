@@ -80,9 +80,14 @@ func (e *evidence) findUnheardCause(name string, registered *metastate.NodeRecor
 
 // getUnheardLeasePeriod returns how long the nodes of logged that did not answer may serve reads under an unconfirmed entry, which
 // the proven log may lack. One alone needs its lease, whereas two can form a write set.
-func (e *evidence) getUnheardLeasePeriod(logged *model.Definition) time.Duration {
-	periods := e.mergeDefinitions(&model.Lineage{}, logged)
-	switch len(slices.DeleteFunc(slices.Clone(logged.NodeNames), func(name string) bool { return name == "" || e.findDisk(name) != nil })) {
+func (e *evidence) getUnheardLeasePeriod(logged *metastate.State) time.Duration {
+	periods, unheardCount := e.mergeDefinitions(&model.Lineage{}, logged.Definition), 0
+	for node, name := range logged.Definition.NodeNames {
+		if name != "" && e.findDisk(name) == nil && !isRetired(logged, model.NodeID(node)) {
+			unheardCount++
+		}
+	}
+	switch unheardCount {
 	case 0:
 		return 0
 	case 1:
@@ -90,6 +95,12 @@ func (e *evidence) getUnheardLeasePeriod(logged *model.Definition) time.Duration
 	default:
 		return periods.FormerIsolationTimeout
 	}
+}
+
+// isRetired reports whether node is decommissioned and has no copy, so that no entry after state gives it a role.
+func isRetired(state *metastate.State, node model.NodeID) bool {
+	return state.GetNode(node).Decommissioned &&
+		!slices.ContainsFunc(state.Partitions, func(partition metastate.Partition) bool { return partition.Record.FindCopy(node) != nil })
 }
 
 // newProvenState returns a copy of proven, which the caller may change, with the runs that have continued its registered ones.

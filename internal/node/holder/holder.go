@@ -14,7 +14,7 @@ const (
 	maxQueuedSize = 32 << 20
 	// maxBatchSize is the size after which a frame takes no further request.
 	maxBatchSize = 2 << 20
-	// reserveRetryInterval is the period at which a disk that lacks the space for the reserve is checked again.
+	// reserveRetryInterval is the period at which a disk that lacks the space for the reserve, or has a local error, is checked again.
 	reserveRetryInterval = 2 * time.Second
 	// scrubInterval is the period at which every segment is read, so that a snapshot replaces a damaged one.
 	scrubInterval = time.Hour
@@ -38,6 +38,8 @@ type Options struct {
 	LogSize int64
 	// MinNewest is a Summary.Newest that the node has recorded elsewhere. Files that lack it were deleted or replaced.
 	MinNewest model.Revision
+	// Owner is what the node knows of its cluster.
+	Owner Owner
 }
 
 // Summary describes what a Holder has synced.
@@ -49,6 +51,10 @@ type Summary struct {
 	// Loss is as in wire.HeldLogListing, and NeedsSnapshot as in wire.HoldReply.
 	Loss          string
 	NeedsSnapshot bool
+	// Origin is that of the catalog's Owner, or 0.
+	Origin uint64
+	// LocalErr is a failure of a write that needs an operator. It lasts until the files work again.
+	LocalErr error
 }
 
 // job is one step of disk work: the requests of one frame, or else run, which returns the rest of the step for the event loop.
@@ -72,6 +78,9 @@ type Holder struct {
 // Open reads the end of the log. It blocks, and changes no file.
 func Open(host Host, options Options) (*Holder, error) {
 	opened, err := openStore(options)
+	if err == nil {
+		err = opened.checkOwner(options.Owner)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +107,7 @@ func (h *Holder) HandleHoldRequest(request *wire.HoldRequest) {
 	}
 	added := &job{requests: []*wire.HoldRequest{request}, size: size}
 	added.run = func() func() {
-		err := h.store.writeRequests(added.requests)
+		err := h.store.runWrite(func() error { return h.store.writeRequests(added.requests) })
 		return func() { h.answerRequests(added.requests, err) }
 	}
 	h.addJob(added)
@@ -136,9 +145,9 @@ func (h *Holder) Tick(now time.Duration, mayHold bool) {
 	case len(h.queue) > 0:
 	case h.scrubAt == 0:
 		h.scrubAt = now + scrubInterval
-	case mayHold && now >= h.reserveAt && h.store.lacksReserve():
+	case mayHold && now >= h.reserveAt && (h.store.lacksReserve() || h.summary.LocalErr != nil):
 		h.reserveAt = now + reserveRetryInterval
-		h.addMaintenance(h.store.storeReserve)
+		h.addMaintenance(func() error { return h.store.runWrite(h.store.storeReserve) })
 	case now >= h.scrubAt:
 		h.scrubAt = now + scrubInterval
 		h.addMaintenance(h.store.scrubSegments)

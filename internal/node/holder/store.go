@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -28,6 +29,7 @@ const (
 // store is the files. Its methods block, and are never called concurrently.
 type store struct {
 	fileSystem  vfs.FS
+	clusterID   string
 	segmentSize int64
 	// lastSalt is random in each run.
 	lastSalt uint64
@@ -39,6 +41,8 @@ type store struct {
 	isInheritedSynced bool
 	// isLastSegmentClosed is set after a loss, because a scan ends at the first lost frame.
 	isLastSegmentClosed bool
+	// localErr is the last failure of runWrite that needs an operator, until a write succeeds.
+	localErr error
 	// index is the result of the last listing.
 	index logIndex
 }
@@ -49,8 +53,11 @@ func formatSegmentName(fileIndex int) string {
 
 // openStore reads the catalog and the last segment. It changes no file.
 func openStore(options Options) (*store, error) {
-	s := &store{fileSystem: options.FS, lastSalt: uint64(options.Run)}
+	s := &store{fileSystem: vfs.NewRelocating(options.FS), clusterID: options.Owner.ClusterID, lastSalt: uint64(options.Run)}
 	s.segmentSize = min(max(options.LogSize/segmentLogDivisor/vfs.SectorSize*vfs.SectorSize, minSegmentSize), maxSegmentSize)
+	if _, err := s.fileSystem.List(Directory); err != nil && !errors.Is(err, fs.ErrNotExist) { // It finds the relocated files.
+		return nil, fmt.Errorf("read the directory %s: %w", Directory, err)
+	}
 	data, isDegraded, err := vfs.ReadMirrored(s.fileSystem, catalogFile)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -87,7 +94,10 @@ func (s *store) getEntryLimit() int64 {
 
 func (s *store) getSummary() Summary {
 	stored := &s.catalog
-	return Summary{stored.Confirmed, stored.Base, stored.Newest, stored.Loss, stored.Loss != "" || stored.EntrySize >= s.getEntryLimit()}
+	return Summary{
+		Confirmed: stored.Confirmed, Base: stored.Base, Newest: stored.Newest, Loss: stored.Loss,
+		NeedsSnapshot: stored.Loss != "" || stored.EntrySize >= s.getEntryLimit(), Origin: cmp.Or(stored.Owner, &Owner{}).Origin, LocalErr: s.localErr,
+	}
 }
 
 func (s *store) noteLoss(cause string) {
@@ -118,6 +128,7 @@ func (s *store) writeRequests(requests []*wire.HoldRequest) error {
 	}
 	var content batch
 	for _, request := range requests {
+		s.noteOwner(request)
 		if s.catalog.applyBase(request) {
 			s.isCatalogSynced = false
 		}
@@ -222,6 +233,10 @@ func (s *store) storeReserve() error {
 	if err := s.allocateReserve(); err != nil || s.lacksReserve() {
 		return err
 	}
+	return s.storeCatalog()
+}
+
+func (s *store) storeCatalog() error {
 	if err := s.syncInheritedFiles(); err != nil {
 		return err
 	}

@@ -4,7 +4,7 @@ import "github.com/pinecrest-freight/salvor/internal/model"
 
 // The encoding rules of package model apply to the types in this file.
 
-//msgp:vartuple catalog segment batch
+//msgp:vartuple catalog segment batch Owner
 
 // catalog is the content of the catalog file.
 type catalog struct {
@@ -22,6 +22,15 @@ type catalog struct {
 	// EarlierConfirmed is as in wire.HeldLogListing. EarlierLoss is a Loss that now concerns only those epochs.
 	EarlierConfirmed []model.Revision
 	EarlierLoss      string
+	// Owner is nil before model.HeldLogOwnerVersion.
+	Owner *Owner
+}
+
+// Owner identifies the bootstrap whose metadata log a directory holds.
+type Owner struct {
+	ClusterID string
+	// Origin is model.Definition.Origin.
+	Origin uint64
 }
 
 type segment struct {

@@ -50,6 +50,12 @@ func (r *Replica) clipLog(previous *model.Record) {
 			bound, _ := r.record.GetDecreeBound(r.log.manifest.Position.Ballot)
 			found.First = min(bound, r.log.getBase()) + 1
 		}
+		if start := r.record.ReportStart; start != 0 && start <= found.First { // The pending report of a forced rebuild covers them.
+			r.env.RaiseLastingAlarm(r.partition, fmt.Sprintf(
+				"this copy reached decree %d on a branch that `salvor meta rebuild` did not keep; the excess is in quarantine", found.Last.Decree))
+			r.keepEntries(count)
+			return
+		}
 		r.removeContradicted(found, func() { r.keepEntries(count) })
 	case r.wasInFlightAtFailover(count):
 		r.truncateLog(model.Truncation{Keep: r.log.getPrefixPosition(count).Decree, Retired: true})

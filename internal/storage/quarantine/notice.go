@@ -14,11 +14,29 @@ import (
 const (
 	noticeSuffix        = ".notice"
 	noticeFormatVersion = 1
+	// contradictionFormat is the part of a name that repeats a contradiction, so that it outlasts the file's content.
+	contradictionFormat = "-n%d-%d-%d-%d-b%d-t%d"
 )
 
 // GetNoticePath returns the file of notice, relative to the data directory. Equal notices have the same file.
 func GetNoticePath(notice *model.Notice) string {
-	return path.Join(directory, fmt.Sprintf("p%d-%016x%s", notice.Partition, xxh3.Hash(model.Append(nil, notice)), noticeSuffix))
+	name := fmt.Sprintf("p%d-%016x", notice.Partition, xxh3.Hash(model.Append(nil, notice)))
+	if found := notice.Contradiction; found != nil {
+		name += fmt.Sprintf(contradictionFormat, found.Node, found.First, found.Committed, found.Last.Decree, found.Last.Ballot, found.ToTime)
+	}
+	return path.Join(directory, name+noticeSuffix)
+}
+
+// ParseContradiction returns what the name of the notice at filePath tells of its contradiction, or nil for an alarm. That lacks
+// the keys, the digest and the first time.
+func ParseContradiction(filePath string) *model.Contradiction {
+	var hash uint64
+	found := &model.Contradiction{}
+	if _, err := fmt.Sscanf(path.Base(filePath), "p%d-%16x"+contradictionFormat+noticeSuffix,
+		&found.Partition, &hash, &found.Node, &found.First, &found.Committed, &found.Last.Decree, &found.Last.Ballot, &found.ToTime); err != nil {
+		return nil
+	}
+	return found
 }
 
 // GetNoticePartition returns the partition in a result of GetNoticePath, or 0 for any other path.

@@ -5,6 +5,7 @@
 // item includes a checkpoint. That checkpoint's tables stay in the table store.
 //
 // Each notice is a mirrored file quarantine/p<partition>-<hash>.notice with a format version byte and a model.Notice.
+// The name of a contradiction also has its range.
 //
 // The mirrored file quarantine/purged has a format version byte, and one name of a deleted item on each line.
 package quarantine

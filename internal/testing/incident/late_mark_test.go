@@ -107,12 +107,15 @@ func TestMarksOfTwoWitnessesStopThePartitionAcrossTheSeal(t *testing.T) {
 			return false
 		})
 		s.startNodes(outsider, s.a, s.b)
+		s.waitUntil("the mark of b has arrived", func() bool { return slices.ContainsFunc(s.listAlarms(), s.b.HasMarkAlarm) })
+		s.cutPower(outsider) // The seal awaits a live holder.
 		s.waitForWriteSet(s.a, s.b)
 		require.EqualValues(s.t, recovery.RuleRemoteMark, s.getLastSeal().Rule)
 		s.requireAbsent(lost)
 
 		s.restoreNetwork()
 		s.ElectLeader()
+		outsider.Start()
 		s.waitUntil("the partition is stopped", func() bool { return s.GetRecord(0).IsStopped() })
 		s.Run(quietPeriod)
 		require.True(s.t, s.diagnosePartition(0).Loss.HasReceipt(lost.Response.Ballot, lost.Response.Decree))

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
-// The restored members have committed the newer entries, and only the other branch has writes.
+// Both branches have confirmed entries, and only the one that the restore has lost has writes.
 func TestForcedRebuildAsksForABranchAndKeepsIt(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 6, Configure: disableMarks}, func(s *scenario) {
 		spares := s.listNodesExcept(s.a, s.b, s.c)
@@ -25,8 +26,8 @@ func TestForcedRebuildAsksForABranchAndKeepsIt(t *testing.T) {
 		var choice *api.BranchChoiceError
 		require.ErrorAs(s.t, err, &choice)
 		require.Len(s.t, choice.Branches, 2)
-		require.ElementsMatch(s.t, getNames(spares...), choice.Branches[0].Nodes)
-		require.ElementsMatch(s.t, getNames(s.a, s.b), choice.Branches[1].Nodes)
+		offered := [][]string{slices.Sorted(slices.Values(choice.Branches[0].Nodes)), slices.Sorted(slices.Values(choice.Branches[1].Nodes))}
+		require.ElementsMatch(s.t, [][]string{getNames(spares...), getNames(s.a, s.b)}, offered)
 
 		s.rebuildKeeping(s.a)
 		_, err = s.RunMetaRebuild(api.MetaRebuildRequest{Force: true, Keep: getName(spares[0])})

@@ -26,6 +26,10 @@ var lossyFaults = []func(*schedule, *Node){
 	(*schedule).damageLog, (*schedule).loseBlock,
 }
 
+// VoidedWitnessCoverage counts the rollback schedules in which an intact disk has lost its generation for an unconfirmed entry, or has
+// applied one that it could not hold. They permit an approval, which is known bug 2601.
+const VoidedWitnessCoverage = "intact disk that an unconfirmed entry keeps from a proof"
+
 // rollbackSchedule is a schedule whose metadata log repeatedly loses entries.
 type rollbackSchedule struct {
 	*schedule
@@ -117,6 +121,9 @@ func (s *rollbackSchedule) observeCommit() {
 		isUnheard := isRebuild && kind == model.LeadershipForcedRebuild && stored.Address.Run == 0
 		if isUnheard || stored.ForeignRevision != nil && slices.Contains(s.goneNodes, node) {
 			s.machines[node.ID].hasReplacedDisk = true
+			if !isUnheard {
+				s.Coverage[VoidedWitnessCoverage] = 1
+			}
 		}
 	}
 }
@@ -228,7 +235,9 @@ func (s *rollbackSchedule) startRebuild(gone []string) {
 	defer func() { s.meta.ignoredErr = nil }()
 	request := api.MetaRebuildRequest{Gone: gone}
 	StartCommand(s.Cluster, func(leader *meta.Leader, done func(api.MetaRebuild, error)) {
-		request.Force = s.mayLackProof()
+		if request.Force = s.mayLackProof(); s.confirmations.hasUnheldAssignment {
+			s.Coverage[VoidedWitnessCoverage] = 1
+		}
 		leader.RestoreMetadata(request, done)
 	}, func(result api.MetaRebuild, err error) {
 		s.tracef("meta rebuild without %v: %+v, %v", gone, result, err)

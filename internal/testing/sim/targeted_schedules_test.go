@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 // TestCompactionSchedules runs a twentieth of -schedules.
@@ -21,7 +23,8 @@ func TestDuplicateSchedules(t *testing.T) {
 
 // TestRollbackSchedules runs a fifth of -schedules.
 func TestRollbackSchedules(t *testing.T) {
-	runSchedules(t, (*scheduleCount+4)/5, RunRollbackSchedule)
+	coverage := runSchedules(t, (*scheduleCount+4)/5, RunRollbackSchedule)
+	knownbug.AllowSymptom(t, 2601, coverage[VoidedWitnessCoverage] > 0, VoidedWitnessCoverage)
 }
 
 // TestTransactionSchedules runs a fifth of -schedules.

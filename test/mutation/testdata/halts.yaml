@@ -130,3 +130,57 @@
   replacement: ''
   package: testing/incident
   test: TestRepeatedRebuildRestoresWhatTheForcedOneHasMissed
+- name: held_log_names_its_owner
+  file: node/holder/holder.go
+  text: 'err = opened.checkOwner(options.Owner)'
+  replacement: ''
+  package: testing/incident
+  test: TestHeldLogOfAnotherClusterHaltsNothing
+- name: registration_shows_the_held_origin
+  file: node/registration.go
+  text: 'cmp.Or(identity.Definition.GetOrigin(), n.heldLog.getSummary().Origin)'
+  replacement: 'cmp.Or(identity.Definition.GetOrigin())'
+  package: testing/incident
+  test: TestHeldLogOfAnotherClusterHaltsNothing
+- name: held_log_error_lasts
+  file: node/holder/local_error.go
+  text: 'err = s.probeFiles()'
+  replacement: ''
+  package: testing/incident
+  test: TestErrorOfTheHeldLogLastsUntilItsFilesWork
+- name: held_files_are_relocated
+  file: node/holder/store.go
+  text: 'vfs.NewRelocating(options.FS)'
+  replacement: 'options.FS'
+  package: testing/incident
+  test: TestCorruptInodeInTheHeldLogCostsOneSnapshot
+- name: mark_proof_has_no_deadline
+  file: meta/planner/3_seal_disk_proofs.go
+  text: 'isOverdue && !decision.ReliesOnMark()'
+  replacement: 'isOverdue'
+  package: testing/incident
+  test: TestProofByAMarkHearsEveryLiveHolder
+- name: damaged_contradiction_still_stops
+  file: node/notices.go
+  text: 'isDamaged(err) && found != nil'
+  replacement: 'false && found != nil'
+  package: testing/incident
+  test: TestDamagedNoticeOfAContradictionStopsThePartition
+- name: retired_node_serves_nothing
+  file: meta/reconstruction/proof.go
+  text: ' && !isRetired(logged, model.NodeID(node))'
+  replacement: ' && node >= 0'
+  package: testing/incident
+  test: TestRetiredNodesDoNotDelayAProvenRebuild
+- name: node_without_a_copy_served_nothing
+  file: meta/reconstruction/evidence.go
+  text: 'd.hasCopy() && d.Newest.Epoch'
+  replacement: 'd.Newest.Epoch'
+  package: testing/incident
+  test: TestRetiredNodeThatStartsFirstCostsNoProof
+- name: pending_report_covers_a_contradiction
+  file: node/replica/clip.go
+  text: 'start != 0 && start <= found.First'
+  replacement: 'false && start == 0'
+  package: testing/incident
+  test: TestCopyThatTheReportOfAForcedRebuildCoversStopsNothing

@@ -1,0 +1,56 @@
+package incident
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/tools/fault"
+)
+
+// a applies the unconfirmed entry of its own registration, which the proven log lacks.
+func TestIntactDiskThatAProofHasNotHeardStaysAWitness(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 9, Configure: disableMarks}, func(s *scenario) {
+		s.dropReplica(s.c)
+		write, generation := s.writeKey(), s.getGeneration(s.a)
+		s.cutPower(s.Nodes...)
+		s.ElectLeader()
+		s.startNodes(s.a)
+		s.stopNodes(s.a)
+		s.loseMetadata(s.a)
+		s.requireProvenRebuild(s.a)
+		s.startNodes(s.a)
+		knownbug.ExpectSymptom(s.t, 2601, s.getGeneration(s.a) != generation, "the intact disk starts a new generation")
+		s.restoreService()
+		s.requireValues(write)
+	})
+}
+
+func TestWritesOfReplacedMembersAfterAnApprovalGetAReport(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 5}, func(s *scenario) {
+		rebuilt, lost := s.forkAfterApproval(true)
+		s.switchMetadata(rebuilt, s.listNodesExcept(s.a, s.b)...)
+		s.requireReturnWithoutAStop(lost, s.a, s.b)
+		isListed := slices.ContainsFunc(s.GetState().Partitions[0].GetEvents(), func(event metastate.Event) bool {
+			return event.Loss != nil && slices.ContainsFunc(event.Loss.Keys, func(key []byte) bool { return string(key) == lost[0].Key })
+		})
+		knownbug.ExpectSymptom(s.t, 2107, !isListed, "no report lists the keys of the returned writes")
+	})
+}
+
+func TestCorruptInodeOfALogFile(t *testing.T) {
+	runScript(t, sim.Options{Configure: disableMarks}, func(s *scenario) {
+		write, names := s.writeKey(), s.listFiles(s.c, "log")
+		segment := names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "0") })]
+		s.c.Disk.SetDenial(fault.Denial{CorruptInodes: []string{"log/" + segment}})
+		s.Run(10 * time.Second)
+		knownbug.ExpectSymptom(s.t, 2409, len(s.getWriteSet()) < 3, "the node holds no role")
+		s.requireValues(write)
+		s.c.Disk.SetDenial(fault.Denial{})
+		s.waitUntilHealthy()
+	})
+}

@@ -1,0 +1,14 @@
+# Row 2107: a damaged notice turns a stop into an alarm
+
+**Found by** a code review, and reproduced in simulation. A copy finds committed entries that its partition lacks, stores a notice, and truncates its log. If both copies in that file were damaged
+before the record had the contradiction, the next run raised only an alarm, and the partition served on without a report.
+
+**Fix.** The name of the file repeats the node, the decrees, the ballot and the last time. An unreadable file with such a name still stops the partition. Its report has no keys; they are in quarantine.
+3dd9de4 lists notices by their suffix, so it reads the new names.
+
+**Test.** `TestDamagedNoticeOfAContradictionStopsThePartition`.
+
+**Cost.** None.
+
+**Open.** Writes that replaced members acknowledge after the approval of a forced rebuild match that open report, and raise a lasting alarm when they return. No report lists their keys. A second stop
+was not built: no clock tells them from the writes that the operator has approved, which must cause none. `TestWritesOfReplacedMembersAfterAnApprovalGetAReport` marks it.
