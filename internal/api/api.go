@@ -47,6 +47,8 @@ type Request struct {
 	Partition *model.PartitionID `json:"partition,omitempty"`
 	Token     string             `json:"token,omitempty"`
 	Operator  string             `json:"operator,omitempty"`
+	// CheckedPartitions has the tables of these partitions read for a brief diagnosis of the whole cluster.
+	CheckedPartitions []model.PartitionID `json:"checked_partitions,omitempty"`
 	// TaskID is random and nonzero. Requests with one TaskID poll one task.
 	TaskID  uint64        `json:"task_id,omitempty"`
 	Node    string        `json:"node,omitempty"`

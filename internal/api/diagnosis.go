@@ -17,11 +17,31 @@ type Diagnosis struct {
 	Unresponsive []string `json:"unresponsive"`
 	// Unverified lists the partitions that were approved before their tables were verified, until that has finished.
 	Unverified []model.PartitionID `json:"unverified,omitempty"`
+	// TableCheck answers Request.CheckedPartitions. It is nil without those, and from an older leader.
+	TableCheck *TableCheck `json:"table_check,omitempty"`
 	Provenance
 	// Conditions is that of the Status.
 	Conditions []Condition `json:"conditions"`
 	// Unconfirmed is as in Recovery.
 	Unconfirmed string `json:"unconfirmed,omitempty"`
+}
+
+// TableCheck tells of which partitions a diagnosis knows every lost block. Both lists are sorted.
+type TableCheck struct {
+	// Covered lists the partitions whose tables have been read, or whose loss report states how far that is.
+	Covered []model.PartitionID `json:"covered"`
+	// Pending lists those of the others that a later request may cover.
+	Pending []model.PartitionID `json:"pending"`
+}
+
+// ListUnreadPartitions returns those of checked that may have a bad block of which the diagnosis does not know.
+func (d *Diagnosis) ListUnreadPartitions(checked []model.PartitionID) []model.PartitionID {
+	return slices.DeleteFunc(slices.Clone(checked), func(partition model.PartitionID) (isCovered bool) {
+		if d.TableCheck != nil {
+			_, isCovered = slices.BinarySearch(d.TableCheck.Covered, partition)
+		}
+		return isCovered
+	})
 }
 
 // IsComplete reports whether every live node that was asked could examine its copies.
@@ -76,6 +96,16 @@ type PartitionDiagnosis struct {
 	FormerCopies []string `json:"former_copies,omitempty"`
 	// RecoversAutomatically is set if remote marks prove that Loss has no acknowledged write. An approval then only ends the wait for the nodes.
 	RecoversAutomatically bool `json:"recovers_automatically,omitempty"`
+	// Starting lists the nodes of WaitingFor and FormerCopies that are connected to the leader, and not in service yet.
+	Starting []string `json:"starting,omitempty"`
+	// PendingBlocks lists the approved blocks that the server has neither repaired nor deleted. Their keys answer DAMAGED.
+	PendingBlocks []KeyRange `json:"pending_blocks,omitempty"`
+	// IsSuspended is set if a forced rebuild of the metadata stored the record. A repeated rebuild may prove it.
+	IsSuspended bool `json:"suspended,omitempty"`
+	// AwaitsResume is set if the partition needs the archive while the rebuild is paused.
+	AwaitsResume bool `json:"awaits_resume,omitempty"`
+	// Quarantined lists the live nodes with a quarantine item of the partition, if an approval would restart that empty.
+	Quarantined []string `json:"quarantined,omitempty"`
 }
 
 // Survivor is one node's evidence, clipped by the recorded seals.

@@ -42,6 +42,11 @@ func (l *Loss) HasReceipt(ballot model.Ballot, decree model.Decree) bool {
 	return max(1, l.FirstDecree) <= decree && decree <= l.LastDecree && !isKept && (l.LastBallot == 0 || ballot <= l.LastBallot)
 }
 
+// RestartsEmpty reports whether an approval keeps nothing of a partition that may have had writes.
+func (l *Loss) RestartsEmpty() bool {
+	return l.LastBallot == 0 && l.BestCopy.Decree == 0 && l.LastDecree != 0
+}
+
 // IsInLostBlock reports whether one of KeyRanges has key.
 func (l *Loss) IsInLostBlock(key []byte) bool { return ContainsKey(l.KeyRanges, key) }
 

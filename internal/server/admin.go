@@ -51,7 +51,9 @@ func (s *metaServer) newAdminHandler() http.Handler {
 		done(leader.GetTimings(), nil)
 	})
 	handleAdmin(mux, s, api.PathDiagnose, func(leader *meta.Leader, request *api.Request, done func(api.Diagnosis, error)) {
-		if request.Brief {
+		if len(request.CheckedPartitions) > 0 {
+			leader.DiagnoseWithTables(request.CheckedPartitions, done)
+		} else if request.Brief {
 			leader.DiagnoseBriefly(request.Partition, done)
 		} else {
 			leader.Diagnose(request.Partition, done)

@@ -3,6 +3,7 @@ package diagnosis
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
@@ -47,6 +48,12 @@ func (s *Surveyor) DescribeEvaluation(found *Evaluation) api.PartitionDiagnosis 
 	}
 	diagnosis := report.DescribeDecision(record, decision, s.GetNodeName)
 	diagnosis.State, diagnosis.Reason = s.partitions.GetPartitionState(record.Partition).String(), s.ExplainDecision(record, decision)
+	if down := s.describePendingApproval(found, &diagnosis); len(down) > 0 {
+		waitingFor = slices.Compact(slices.Sorted(slices.Values(slices.Concat(waitingFor, down))))
+	}
+	if diagnosis.AwaitsResume = s.State.Policy.Paused && decision.Loss == nil && decision.UsesArchive(); diagnosis.AwaitsResume {
+		diagnosis.Reason += "; `rebuild pause` stops the copying of tables from the archive"
+	}
 	for _, holder := range record.Copies {
 		if session := s.nodes.GetSession(holder.Node); session.IsLive() && session.GetStats().LocalError != "" {
 			diagnosis.Reason += fmt.Sprintf("; %s has a local error: %s", s.GetNodeName(holder.Node), session.GetStats().LocalError)
@@ -60,6 +67,9 @@ func (s *Surveyor) DescribeEvaluation(found *Evaluation) api.PartitionDiagnosis 
 	}
 	diagnosis.WaitingFor = s.GetNodeNames(waitingFor)
 	diagnosis.FormerCopies = s.listFormerCopies(found)
+	if diagnosis.Starting = s.listStartingNodes(slices.Concat(diagnosis.WaitingFor, diagnosis.FormerCopies)); len(diagnosis.Starting) > 0 {
+		diagnosis.Reason += "; connected, but not in service yet, as during a start: " + strings.Join(diagnosis.Starting, ", ")
+	}
 	s.marks.DescribeProofs(record, decision, &diagnosis)
 	diagnosis.Loss = s.AddOwnBallots(record, report.DescribeLoss(s.CompleteLoss(record, decision), decision.Point))
 	report.AddUnreadableKeys(diagnosis.Loss, record, decision)
@@ -70,6 +80,19 @@ func (s *Surveyor) DescribeEvaluation(found *Evaluation) api.PartitionDiagnosis 
 		diagnosis.Loss.Token += api.ArchiveWaiverSuffix
 	}
 	return diagnosis
+}
+
+// listStartingNodes returns those of names that are not live, although they have a connection that has carried no message yet,
+// as while they read their logs, or have just sent a message.
+func (s *Surveyor) listStartingNodes(names []string) (starting []string) {
+	for _, name := range names {
+		connection, heardAt := s.nodes.GetLastMessage(name)
+		isConnected := s.members.HasUnusedConnection(name) || connection != 0 && s.Now() < heardAt+s.GetDefinition().Settings.Lease
+		if session := s.nodes.FindSession(name); isConnected && session != nil && !session.IsLive() {
+			starting = append(starting, name)
+		}
+	}
+	return starting
 }
 
 // listFormerCopies returns the value of api.PartitionDiagnosis.FormerCopies.

@@ -241,16 +241,24 @@ func (s *Surveyor) addUnreportedPartitions(listed []model.PartitionID) []model.P
 // DiagnoseBriefly is Diagnose without the drop histories, which are half of its size.
 func (s *Surveyor) DiagnoseBriefly(partition *model.PartitionID, done func(api.Diagnosis, error)) {
 	s.RequestTableVerification(partition)
+	s.surveyAndDescribe(partition, nil, done)
+}
+
+// surveyAndDescribe is DiagnoseBriefly without a request to read tables. The diagnosis has a TableCheck if checked, which is sorted, has elements.
+func (s *Surveyor) surveyAndDescribe(partition *model.PartitionID, checked []model.PartitionID, done func(api.Diagnosis, error)) {
 	listed := s.ListDiagnosedPartitions(partition)
 	surveyed := listed
 	if partition == nil {
-		surveyed = s.addUnreportedPartitions(listed)
+		surveyed = s.addUnreportedPartitions(slices.Concat(listed, checked))
 	}
 	s.SurveyPartitions(surveyed, func(findings []Evaluation, silent []model.NodeID, err error) {
 		diagnosis := api.Diagnosis{
 			Partitions: make([]api.PartitionDiagnosis, 0, len(findings)), LocalErrors: s.nodes.ListLocalErrors(),
 			Unresponsive: s.GetNodeNames(silent), Provenance: s.members.GetProvenance(), Conditions: s.status.GetStatus().Conditions,
 			Unconfirmed: s.commits.ExplainUnconfirmedWrites(partition),
+		}
+		if len(checked) > 0 {
+			diagnosis.TableCheck = s.checkTables(findings, checked)
 		}
 		for index := range findings {
 			found := &findings[index]
@@ -270,10 +278,14 @@ func (s *Surveyor) DiagnoseBriefly(partition *model.PartitionID, done func(api.D
 			// A serving partition whose server gave no evidence may seem to have lost decrees.
 			_, isListed := slices.BinarySearch(listed, found.Record.Partition)
 			hasLoss := found.Decision.Loss != nil && (isListed || len(found.Decision.Loss.Blocks) > 0)
-			if partition != nil || hasLoss || s.partitions.GetReportedServer(found.Record.Partition) == nil {
+			if partition != nil || hasLoss || len(s.listPendingBlocks(found)) > 0 || s.partitions.GetReportedServer(found.Record.Partition) == nil {
 				diagnosis.Partitions = append(diagnosis.Partitions, s.DescribeEvaluation(found))
 			}
 		}
-		done(diagnosis, err)
+		if err != nil {
+			done(diagnosis, err)
+		} else {
+			s.addQuarantinedCopies(&diagnosis, partition, func(err error) { done(diagnosis, err) })
+		}
 	})
 }

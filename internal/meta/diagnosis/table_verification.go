@@ -29,11 +29,19 @@ func (s *Surveyor) RequestTableVerification(partition *model.PartitionID) {
 		return
 	}
 	first, end := s.partitions.GetRange(partition)
-	partitionsByNode := make([][]model.PartitionID, len(s.nodes.ListSessions()))
+	var requested []model.PartitionID
 	for id := first; id < end; id++ {
-		if !s.needsTableVerification(id) {
-			continue
+		if s.needsTableVerification(id) {
+			requested = append(requested, id)
 		}
+	}
+	s.sendTableVerification(requested, partition != nil)
+}
+
+// sendTableVerification asks the server of each of requested, or every copy if it has none, to read its tables.
+func (s *Surveyor) sendTableVerification(requested []model.PartitionID, isUrgent bool) {
+	partitionsByNode := make([][]model.PartitionID, len(s.nodes.ListSessions()))
+	for _, id := range requested {
 		server := s.partitions.GetActiveServer(id)
 		for _, holder := range s.GetRecord(id).Copies {
 			if server == nil || server.Node == holder.Node {
@@ -43,7 +51,7 @@ func (s *Surveyor) RequestTableVerification(partition *model.PartitionID) {
 	}
 	for _, session := range s.nodes.ListSessions() {
 		if partitions := partitionsByNode[session.GetNode()]; len(partitions) > 0 && session.IsLive() {
-			s.Driver.SendNode(session.GetConnection(), &wire.VerifyTables{Partitions: partitions, IsUrgent: partition != nil})
+			s.Driver.SendNode(session.GetConnection(), &wire.VerifyTables{Partitions: partitions, IsUrgent: isUrgent})
 		}
 	}
 }

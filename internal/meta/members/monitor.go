@@ -119,3 +119,8 @@ func (m *Monitor) AddExpiredCertificates(check *api.StopCheck, names []string) {
 func (m *Monitor) ListCertificateConditions(name string) []api.Condition {
 	return api.ListCertificateConditions(name, m.registry.certificateExpiries[name], report.ToTime(m.Driver.GetWallTime()))
 }
+
+// HasUnusedConnection reports whether the named node has connected to this member, and has sent nothing since.
+func (m *Monitor) HasUnusedConnection(name string) bool {
+	return m.registry.unusedConnections[name] != 0
+}

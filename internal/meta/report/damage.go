@@ -57,6 +57,14 @@ func (r Reporter) AddDamage(state *api.TaskState, survivors []recovery.Survivor)
 	}
 }
 
+// DescribeBlocks returns the key range of each of blocks.
+func DescribeBlocks(blocks []model.LostBlock) (ranges []api.KeyRange) {
+	for _, block := range blocks {
+		ranges = append(ranges, describeBlock(block))
+	}
+	return ranges
+}
+
 func describeBlock(block model.LostBlock) api.KeyRange {
 	keys := block.Keys.ToUserKeys()
 	return api.KeyRange{Start: keys.Start, End: keys.End, File: block.File.FormatName(), Block: block.Block}

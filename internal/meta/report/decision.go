@@ -15,7 +15,7 @@ import (
 // DescribeDecision returns the fields of a diagnosis that need neither a leader nor the partition's history.
 func DescribeDecision(record *model.Record, decision *recovery.Decision, getNodeName func(model.NodeID) string) api.PartitionDiagnosis {
 	diagnosis := api.PartitionDiagnosis{
-		ID: record.Partition, Verdict: decision.GetVerdict(), Rule: string(decision.Rule), Sealed: record.Sealed,
+		ID: record.Partition, Verdict: decision.GetVerdict(), Rule: string(decision.Rule), Sealed: record.Sealed, IsSuspended: record.IsSuspended(),
 		Survivors: describeSurvivors(metastate.SummarizeSurvivors(decision.Survivors), getNodeName),
 		Loss:      DescribeLoss((*metastate.StoredLoss)(decision.Loss), decision.Point),
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
 const streamBufferSize = 256 << 10
@@ -44,6 +45,11 @@ func (c *Client) DiagnoseBriefly(ctx context.Context, leader string) (*api.Diagn
 	return &diagnosis, c.streamDiagnosis(ctx, leader, api.Request{Brief: true}, func(document *bufio.Reader) error {
 		return jsonv2.UnmarshalRead(document, &diagnosis, jsontext.AllowDuplicateNames(true))
 	})
+}
+
+// DiagnoseWithTables is DiagnoseBriefly that also has the tables of partitions read. The nodes read only while it is repeated.
+func (c *Client) DiagnoseWithTables(ctx context.Context, partitions []model.PartitionID) (*api.Diagnosis, error) {
+	return callLeader[api.Diagnosis](ctx, c, api.PathDiagnose, api.Request{Brief: true, CheckedPartitions: partitions})
 }
 
 // streamDiagnosis calls read once with the document, which may have tens of megabytes. Only if leader no longer

@@ -37,7 +37,7 @@ gives a provisional diagnosis from the processes that run.`,
 	since := addParsedFlag(command, "since", "with --keys: ignore the losses that were approved before `TIME`", parseTime)
 	command.Flags().BoolVar(&lookup.isCSV, "csv", false, "print one row for each loss report, worst first, or for each key of --keys")
 	wait := addParsedFlag(command, "wait",
-		"wait for up to `DURATION` until the tables of the loss reports are verified (default 10s with --keys, and otherwise 0)", parseDuration)
+		"wait for up to `DURATION` until the tables of the loss reports, and of the partitions of --keys, are verified (default 10s with --keys, and otherwise 0)", parseDuration)
 	command.MarkFlagsMutuallyExclusive("partition", "key", "keys")
 	command.MarkFlagsMutuallyExclusive("partition", "key", "csv")
 	command.PreRunE = checkDiagnoseFlags
@@ -119,7 +119,7 @@ func diagnosePartition(o operation, partition model.PartitionID) error {
 }
 
 func needsAttention(partition api.PartitionDiagnosis) bool {
-	return partition.State == stateDead || partition.Loss != nil
+	return partition.State == stateDead || partition.Loss != nil || len(partition.PendingBlocks) > 0
 }
 
 // copyDiagnosisDocument prints the leader's document as it is, since it may have tens of megabytes.

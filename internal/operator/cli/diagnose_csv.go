@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 )
 
@@ -15,13 +16,19 @@ var reportColumns = []string{
 	"from_time", "likely_to_time", "to_time", "waiting_for", "verdict", "reason", "token", "approval_command", "advice",
 }
 
-// diagnoseAll returns the diagnosis of the whole cluster, and prints on standard error what limits it.
-func diagnoseAll(o operation) (*api.Diagnosis, error) {
+// diagnoseAll returns the diagnosis of the whole cluster, and prints on standard error what limits it. The nodes read the
+// tables of checked until deadline.
+func diagnoseAll(o operation, checked []model.PartitionID, deadline time.Time) (*api.Diagnosis, error) {
 	observation, err := o.observeCluster(nil)
 	if err != nil {
 		return nil, err
 	}
-	diagnosis, err := observation.DiagnoseBriefly(o.Context(), observation.Status.Leader)
+	var diagnosis *api.Diagnosis
+	if len(checked) == 0 || observation.Status.Provisional {
+		diagnosis, err = observation.DiagnoseBriefly(o.Context(), observation.Status.Leader)
+	} else {
+		diagnosis, err = waitForTableCheck(o, checked, deadline)
+	}
 	if err == nil {
 		printProvenance(o.ErrOrStderr(), diagnosis.Provenance)
 		printLocalErrors(o.ErrOrStderr(), diagnosis.LocalErrors)
@@ -37,7 +44,7 @@ func diagnoseAll(o operation) (*api.Diagnosis, error) {
 
 // printReportTable prints one CSV row for each loss report, worst first.
 func printReportTable(o operation) error {
-	diagnosis, err := diagnoseAll(o)
+	diagnosis, err := diagnoseAll(o, nil, time.Time{})
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -31,6 +33,8 @@ type keyLookup struct {
 type keySummary struct {
 	AtRiskCount  int      `json:"at_risk_count"`
 	Unresponsive []string `json:"unresponsive"`
+	// UnreadPartitions lists the keys' partitions that may have a bad block of which no report knows.
+	UnreadPartitions []model.PartitionID `json:"unread_partitions"`
 	api.Provenance
 }
 
@@ -68,6 +72,8 @@ func readKeyFile(o operation, lookup *keyLookup) ([]triage.KeyQuery, error) {
 	queries, err := lookup.file.ReadQueries(input)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", lookup.path, err)
+	} else if len(queries) == 0 {
+		return nil, fmt.Errorf("%s: the file has no key, so nothing was checked", lookup.path)
 	}
 	return queries, nil
 }
@@ -81,11 +87,12 @@ func diagnoseKeys(o operation, lookup *keyLookup) error {
 	for index := range queries {
 		selection[queries[index].Partition] = true
 	}
+	checked, deadline := slices.Sorted(maps.Keys(selection)), time.Now().Add(lookup.wait)
 	if err := waitForVerification(o, nil, selection, lookup.wait); err != nil {
 		return err
 	}
 	// The approvals come second, so that a report that is approved in between is in at least one of the two.
-	diagnosis, err := diagnoseAll(o)
+	diagnosis, err := diagnoseAll(o, checked, deadline)
 	if err != nil {
 		return err
 	}
@@ -117,7 +124,7 @@ func diagnoseKeys(o operation, lookup *keyLookup) error {
 		o.PrintErrln("The cluster was restored from an archive, which may lack a write of any key, so each key without a receipt counts as at risk. " +
 			"--since with a time after the restore ignores that.")
 	}
-	summary := &keySummary{Unresponsive: diagnosis.Unresponsive, Provenance: diagnosis.Provenance}
+	summary := &keySummary{Unresponsive: diagnosis.Unresponsive, Provenance: diagnosis.Provenance, UnreadPartitions: diagnosis.ListUnreadPartitions(checked)}
 	risks := func(yield func(triage.KeyRisk) bool) {
 		for _, query := range queries {
 			risk := index.AssessKey(query)
@@ -138,7 +145,11 @@ func diagnoseKeys(o operation, lookup *keyLookup) error {
 		err = printKeysAtRisk(o.OutOrStdout(), risks)
 	}
 	o.PrintErrf("At risk: %d of %s.\n", summary.AtRiskCount, formatCount(len(queries), "key"))
-	if err != nil || summary.AtRiskCount == 0 && !diagnosis.Provisional && diagnosis.IsComplete() {
+	if count := len(summary.UnreadPartitions); count > 0 {
+		o.PrintErrf("INCOMPLETE: the tables of %s (%s) have not been read, so further keys may be in a bad block. A longer --wait reads them.\n",
+			formatCount(count, "partition"), formatList(summary.UnreadPartitions, maxListedNames))
+	}
+	if err != nil || summary.AtRiskCount == 0 && len(summary.UnreadPartitions) == 0 && !diagnosis.Provisional && diagnosis.IsComplete() {
 		return err
 	}
 	return errNotAllWell
@@ -195,7 +206,7 @@ func describeKeyRisk(risk *triage.KeyRisk) string {
 	}
 	consequence := "an approval would lose"
 	if risk.Approved {
-		consequence = "an approval has lost"
+		consequence = "unless repaired or replayed since, an approval has lost"
 	}
 	window := fmt.Sprintf("between %s and %s", triage.FormatTime(risk.FromTime), triage.FormatTime(risk.ToTime))
 	switch risk.Match {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
@@ -16,6 +17,8 @@ const (
 	// The interval between two diagnoses doubles from minVerificationPollInterval to maxVerificationPollInterval.
 	minVerificationPollInterval = 50 * time.Millisecond
 	maxVerificationPollInterval = 2 * time.Second
+	// maxTableCheckPollInterval is below the time after which a node pauses reads that nobody requests again.
+	maxTableCheckPollInterval = 500 * time.Millisecond
 )
 
 // waitForVerification returns once no table of a selected partition's loss report is being verified, or after timeout. It
@@ -59,6 +62,21 @@ func waitForVerification(o operation, partition *model.PartitionID, selection ma
 		}
 	}
 	return nil
+}
+
+// waitForTableCheck repeats the diagnosis of the whole cluster until the tables of checked are read, or until deadline.
+func waitForTableCheck(o operation, checked []model.PartitionID, deadline time.Time) (*api.Diagnosis, error) {
+	printProgress := newProgressPrinter(o.ErrOrStderr())
+	for interval := minVerificationPollInterval; ; interval = min(2*interval, maxTableCheckPollInterval) {
+		diagnosis, err := o.client.DiagnoseWithTables(o.Context(), checked)
+		if err != nil || diagnosis.TableCheck == nil || len(diagnosis.TableCheck.Pending) == 0 || !time.Now().Before(deadline) {
+			return diagnosis, err
+		}
+		printProgress("Reading the tables of %s", formatCount(len(diagnosis.TableCheck.Pending), "partition"))
+		if err := sleep.ForDuration(o.Context(), min(interval, time.Until(deadline))); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func printVerificationProgress(output io.Writer, progress triage.VerificationProgress) {

@@ -31,7 +31,16 @@ func printPartitionDiagnosis(output io.Writer, partition api.PartitionDiagnosis,
 	printSurvivors(output, partition.Survivors)
 
 	if partition.Loss == nil {
-		if partition.State == stateDead {
+		switch remedy := triage.ExplainRemedy(&partition); {
+		case len(partition.PendingBlocks) > 0:
+			fmt.Fprintln(output, "\nKeys in these ranges may answer DAMAGED:")
+			printRows(output, partition.PendingBlocks, maxListedKeys, func(keys api.KeyRange) string { return "  " + formatKeyRange(keys) })
+			if remedy != "" {
+				fmt.Fprintf(output, "To avoid their deletion, %s.\n", remedy)
+			}
+		case partition.AwaitsResume:
+			suggest.printNextCommand(output, "rebuild resume")
+		case partition.State == stateDead:
 			suggest.printNextCommand(output, "recover --partition %d", partition.ID)
 		}
 		return
@@ -39,7 +48,9 @@ func printPartitionDiagnosis(output io.Writer, partition api.PartitionDiagnosis,
 	fmt.Fprintln(output, "\nLoss report:")
 	printLoss(output, partition.Loss)
 	fmt.Fprintln(output)
-	if remedy := triage.ExplainRemedy(&partition); remedy != "" {
+	if partition.IsSuspended {
+		fmt.Fprintf(output, "To avoid this loss, start the nodes that the forced rebuild did not hear, and run:\n  %s\n", suggest.formatCommand("meta rebuild"))
+	} else if remedy := triage.ExplainRemedy(&partition); remedy != "" {
 		fmt.Fprintf(output, "To avoid this loss, %s, and run:\n  %s\n", remedy,
 			suggest.formatCommand("recover --partition %d --wait 5m", partition.ID))
 	}

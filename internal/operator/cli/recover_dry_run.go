@@ -47,7 +47,7 @@ func previewRecovery(o operation, partition *model.PartitionID, token *string) e
 		}
 		switch {
 		case found.State != stateDead:
-		case isBlockedByLocalErrors(diagnosis, found.Survivors):
+		case triage.IsBlockedByLocalErrors(diagnosis, found.Survivors) || found.AwaitsResume:
 			preview.Unrecovered = append(preview.Unrecovered, found.ID)
 		case point != nil && (len(found.Survivors) > 0 || point.Decree > 0 || slices.ContainsFunc(status.Nodes, acceptsCopies)):
 			preview.WouldRecover = append(preview.WouldRecover, api.Recovered{ID: found.ID, RecoveryPoint: *point})
@@ -77,11 +77,6 @@ func matchesLossToken(found *api.PartitionDiagnosis, token string) bool {
 		return !hasWaiver || !strings.Contains(found.Reason, api.ArchiveNotFoundWarning)
 	}
 	return len(found.Loss.KeyRanges) > 0 && token == plainToken+api.ArchiveWaiverSuffix
-}
-
-// isBlockedByLocalErrors reports whether there are survivors, and a local error keeps each from holding a role.
-func isBlockedByLocalErrors(diagnosis *api.Diagnosis, survivors []api.Survivor) bool {
-	return len(survivors) > 0 && !slices.ContainsFunc(survivors, func(survivor api.Survivor) bool { return !diagnosis.HasLocalError(survivor.Node) })
 }
 
 // acceptsCopies reports whether node can restart a partition that has no survivor.

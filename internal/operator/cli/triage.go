@@ -26,6 +26,9 @@ func printTriage(output io.Writer, summary *triage.Summary, suggest suggester) {
 	case len(summary.Causes) == 0:
 		fmt.Fprintln(output, "No partition is dead or damaged.")
 		return
+	case summary.BlockedCount == 0 && (summary.NeedsResume() || summary.NeedsRepair()):
+		fmt.Fprintf(output, "Not serving: %s.\n", formatCount(summary.ProvenCount, "partition"))
+		printCauses(output, summary.Causes)
 	case summary.BlockedCount == 0 && summary.ArchiveError != "":
 		fmt.Fprintf(output, "Not serving: %s. Those that need the archive wait until you repair the access to it.\n  %s\n",
 			formatCount(summary.ProvenCount, "partition"), summary.ArchiveError)
@@ -40,13 +43,17 @@ func printTriage(output io.Writer, summary *triage.Summary, suggest suggester) {
 			formatCount(summary.ProvenCount, "partition"))
 	default:
 		fmt.Fprintf(output, "Needing attention: %s.\n", formatCount(summary.BlockedCount, "partition"))
-		printTable(output, "COUNT\tVERDICT\tEXAMPLE\tCAUSE", summary.Causes, func(cause triage.CauseCount) string {
-			return fmt.Sprintf("%d\t%s\t%d\t%s", cause.Count, cause.Verdict, cause.Example, cause.Description)
-		})
+		printCauses(output, summary.Causes)
 		printVerificationProgress(output, summary.Unverified)
 		printPowerOnPlans(output, summary)
 	}
 	printNextCommands(output, summary, suggest)
+}
+
+func printCauses(output io.Writer, causes []triage.CauseCount) {
+	printTable(output, "COUNT\tVERDICT\tEXAMPLE\tCAUSE", causes, func(cause triage.CauseCount) string {
+		return fmt.Sprintf("%d\t%s\t%d\t%s", cause.Count, cause.Verdict, cause.Example, cause.Description)
+	})
 }
 
 func printPowerOnPlans(output io.Writer, summary *triage.Summary) {
@@ -78,6 +85,15 @@ func printNextCommands(output io.Writer, summary *triage.Summary, suggest sugges
 	fmt.Fprintln(output, strings.TrimSuffix("\nNext: "+summary.AdviseOnWaiting(), " "))
 	printCommand := func(purpose, format string, arguments ...any) {
 		fmt.Fprintf(output, "  %s: %s\n", purpose, suggest.formatCommand(format, arguments...))
+	}
+	if summary.MayNeedRebuild() {
+		printCommand("Before any approval, start the nodes that the forced rebuild did not hear, and repeat it", "meta rebuild")
+	}
+	if summary.NeedsResume() {
+		printCommand("Let the nodes copy from the archive", "rebuild resume")
+	}
+	if summary.NeedsRepair() {
+		printCommand("Repair the local errors, and repeat", "diagnose")
 	}
 	switch {
 	case len(summary.Nodes) > 0:

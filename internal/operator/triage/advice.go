@@ -14,7 +14,9 @@ import (
 func ExplainRemedy(partition *api.PartitionDiagnosis) string {
 	var down, unreliable, actions []string
 	for _, name := range partition.WaitingFor {
-		if !slices.Contains(partition.Running, name) {
+		if slices.Contains(partition.Starting, name) {
+			continue
+		} else if !slices.Contains(partition.Running, name) {
 			down = append(down, name)
 		} else if !slices.Contains(partition.ReplacedDisks, name) {
 			unreliable = append(unreliable, name)
@@ -25,6 +27,7 @@ func ExplainRemedy(partition *api.PartitionDiagnosis) string {
 			actions = append(actions, action+" "+strings.Join(names, " "))
 		}
 	}
+	addAction("wait for the start of", partition.Starting)
 	addAction("power on or repair", down)
 	addAction("check the network and the disk of", unreliable)
 	addAction("put back the former disk, if it still exists, of", partition.ReplacedDisks)
@@ -37,6 +40,10 @@ func AdviseOnApproval(partition *api.PartitionDiagnosis) string {
 	switch {
 	case partition.RecoversAutomatically:
 		return "wait: it recovers without an approval"
+	case len(partition.Starting) > 0:
+		return "wait for the start of " + strings.Join(partition.Starting, " and ")
+	case partition.IsSuspended:
+		return "start the nodes that the forced rebuild did not hear, and try `salvor meta rebuild` first"
 	case isCoveredByArchive(partition):
 		return "approve once `salvor archive verify` passes"
 	case len(donors) > 0:
@@ -45,6 +52,8 @@ func AdviseOnApproval(partition *api.PartitionDiagnosis) string {
 		return "approve if you cannot wait"
 	case len(partition.ReplacedDisks) > 0:
 		return "look for the former disk of " + strings.Join(partition.ReplacedDisks, " or ")
+	case len(partition.Quarantined) > 0:
+		return "export the quarantine of " + strings.Join(partition.Quarantined, " and ") + " first"
 	default:
 		return "approve unless a decommissioned disk or the archive can return"
 	}
@@ -67,6 +76,11 @@ func (s *Summary) AdviseOnWaiting() string {
 		sentences = append(sentences, fmt.Sprintf("Wait for %d nodes, and keep their disks.", count))
 	} else if count > 0 {
 		sentences = append(sentences, fmt.Sprintf("Wait for %s, and keep the disks.", strings.Join(s.KeptDisks, " ")))
+	}
+	if count := len(s.Starting); count > maxAdvisedDiskCount {
+		sentences = append(sentences, fmt.Sprintf("Starting, and not in service yet: %d nodes.", count))
+	} else if count > 0 {
+		sentences = append(sentences, fmt.Sprintf("Starting, and not in service yet: %s.", strings.Join(s.Starting, " ")))
 	}
 	if s.AutomaticCount > 0 {
 		sentences = append(sentences, fmt.Sprintf("Partitions that will recover without an approval: %d.", s.AutomaticCount))

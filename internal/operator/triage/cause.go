@@ -23,6 +23,10 @@ var (
 	causeNoWitness     = Cause{"no_witness", recovery.VerdictUnproven, "only stale or wiped copies are reachable, or the archive"}
 	causeLoneWitness   = Cause{"lone_witness", recovery.VerdictUnproven, "one current copy is up, and it lost power; a second or a mark proves it"}
 	causeNoCopy        = Cause{"no_copy", recovery.VerdictUnproven, "no copy is reachable"}
+	causeApproved      = Cause{"approval_pending", recovery.VerdictDamaged, "approved blocks answer DAMAGED; until their deletion, a returning copy may repair them"}
+	causeSuspended     = Cause{"forced_rebuild", recovery.VerdictUnproven, "the metadata rebuild was forced; with the unheard nodes, `salvor meta rebuild` may prove them"}
+	causeLocalError    = Cause{"local_error", recovery.VerdictProven, "nothing is lost; a local error keeps every reachable copy from serving"}
+	causeAwaitsResume  = Cause{"awaits_resume", recovery.VerdictProven, "nothing is lost; they need the archive, and wait for `salvor rebuild resume`"}
 	causeEmptyNoCopy   = Cause{"empty_no_copy", recovery.VerdictProven, "the partition is empty, and none of its nodes is up"}
 	causeAwaitsQuorum  = Cause{"awaits_quorum", recovery.VerdictProven, "nothing is lost; they return once the metadata service has a quorum"}
 	causeAwaitsRecover = Cause{"awaits_recover", recovery.VerdictProven, "nothing is lost; `salvor recover` returns them to service"}
@@ -31,8 +35,8 @@ var (
 
 // causesBySeverity is the order of a summary's causes.
 var causesBySeverity = []Cause{
-	causeContradicted, causeLostBlock, causeDamagedEntry, causeShortLog, causeMissingCopy, causeNoWitness, causeLoneWitness, causeNoCopy,
-	causeEmptyNoCopy, causeAwaitsQuorum, causeAwaitsRecover, causeFailingOver,
+	causeContradicted, causeLostBlock, causeDamagedEntry, causeApproved, causeSuspended, causeShortLog, causeMissingCopy, causeNoWitness,
+	causeLoneWitness, causeNoCopy, causeEmptyNoCopy, causeLocalError, causeAwaitsResume, causeAwaitsQuorum, causeAwaitsRecover, causeFailingOver,
 }
 
 // classifyPartition returns a partition's cause, and how many nodes of its WaitingFor must return to remove
@@ -48,6 +52,10 @@ func classifyPartition(partition *api.PartitionDiagnosis, isRecoveryManual bool)
 	switch {
 	case partition.Loss == nil && len(partition.Survivors) == 0 && len(partition.WaitingFor) > 0:
 		return causeEmptyNoCopy, 1
+	case partition.Loss == nil && len(partition.PendingBlocks) > 0:
+		return causeApproved, 1
+	case partition.AwaitsResume:
+		return causeAwaitsResume, 0
 	case partition.Loss == nil && isRecoveryManual:
 		return causeAwaitsRecover, 0
 	case partition.Loss == nil:
@@ -58,6 +66,8 @@ func classifyPartition(partition *api.PartitionDiagnosis, isRecoveryManual bool)
 		return causeLostBlock, 1
 	case partition.Verdict == recovery.VerdictDamaged:
 		return causeDamagedEntry, 1
+	case partition.IsSuspended:
+		return causeSuspended, 2
 	case partition.Rule != string(recovery.RuleNone) && len(partition.Survivors) == 0:
 		return causeNoCopy, 1
 	case partition.Rule != string(recovery.RuleNone) && witnessCount == 0:
@@ -73,4 +83,9 @@ func classifyPartition(partition *api.PartitionDiagnosis, isRecoveryManual bool)
 	default:
 		return causeNoCopy, 2
 	}
+}
+
+// IsBlockedByLocalErrors reports whether there are survivors, and a local error keeps each from holding a role.
+func IsBlockedByLocalErrors(diagnosis *api.Diagnosis, survivors []api.Survivor) bool {
+	return len(survivors) > 0 && !slices.ContainsFunc(survivors, func(survivor api.Survivor) bool { return !diagnosis.HasLocalError(survivor.Node) })
 }

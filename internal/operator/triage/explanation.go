@@ -44,6 +44,9 @@ func ExplainVerdict(partition *api.PartitionDiagnosis) []Fact {
 	if len(partition.WaitingFor) > 0 {
 		facts = append(facts, Fact{"Waiting for", strings.Join(partition.WaitingFor, " ")})
 	}
+	if count := len(partition.PendingBlocks); count > 0 {
+		facts = append(facts, Fact{"Approved, not deleted", fmt.Sprintf("%d lost blocks", count)})
+	}
 	return facts
 }
 

@@ -35,7 +35,7 @@ func (e *Exposure) addMultiple(other Exposure, factor int) {
 func estimateExposure(partition *api.PartitionDiagnosis) (exposure Exposure) {
 	loss := partition.Loss
 	if loss == nil {
-		return exposure
+		return Exposure{WriteCount: keysPerLostBlock * int64(len(partition.PendingBlocks))}
 	}
 	impact := ClassifyLoss(loss, partition.Survivors)
 	if impact == ImpactRestartsEmpty {
@@ -50,7 +50,9 @@ func estimateExposure(partition *api.PartitionDiagnosis) (exposure Exposure) {
 // listDonors returns the nodes of WaitingFor, or else the former copies, that may hold data which an approval would lose.
 // A mark holder has none.
 func listDonors(partition *api.PartitionDiagnosis) []string {
-	if partition.Loss == nil || ClassifyLoss(partition.Loss, partition.Survivors) >= ImpactLikelyNone {
+	if partition.Loss == nil && len(partition.PendingBlocks) > 0 {
+		return slices.Clone(partition.WaitingFor)
+	} else if partition.Loss == nil || ClassifyLoss(partition.Loss, partition.Survivors) >= ImpactLikelyNone {
 		return nil
 	}
 	hasWitness := slices.ContainsFunc(partition.Survivors, func(survivor api.Survivor) bool { return survivor.Witness })

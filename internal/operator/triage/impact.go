@@ -55,7 +55,7 @@ func ClassifyLoss(loss *api.Loss, survivors []api.Survivor) Impact {
 	switch duration, isKnown := GetLikelyDuration(loss); {
 	case loss.LastBallot != 0:
 		return ImpactAlreadyLost
-	case loss.BestCopy.Decree == 0 && loss.LastDecree != 0:
+	case loss.RestartsEmpty():
 		return ImpactRestartsEmpty
 	case len(loss.KeyRanges) > 0:
 		return ImpactLosesBlocks

@@ -23,6 +23,8 @@ type Summary struct {
 	Racks []Step `json:"power_on_racks"`
 	// KeptDisks names each node that is down, or runs with another disk, and may hold data that an approval would lose.
 	KeptDisks []string `json:"keep_disks"`
+	// Starting names each awaited node that is connected, and not in service yet.
+	Starting []string `json:"starting,omitempty"`
 	// AutomaticCount counts the reports with RecoversAutomatically. The next two counts omit them.
 	AutomaticCount int `json:"recover_automatically,omitempty"`
 	// LikelyLosslessCount counts the reports of ImpactLikelyNone and ImpactAlreadyLost.
@@ -53,6 +55,19 @@ type CauseCount struct {
 	Example model.PartitionID `json:"example"`
 }
 
+func (s *Summary) hasCause(cause Cause) bool {
+	return slices.ContainsFunc(s.Causes, func(counted CauseCount) bool { return counted.Cause == cause })
+}
+
+// NeedsResume reports whether a partition waits for `salvor rebuild resume`.
+func (s *Summary) NeedsResume() bool { return s.hasCause(causeAwaitsResume) }
+
+// NeedsRepair reports whether a local error keeps a proven partition dead.
+func (s *Summary) NeedsRepair() bool { return s.hasCause(causeLocalError) }
+
+// MayNeedRebuild reports whether a repeated `salvor meta rebuild` may prove a partition.
+func (s *Summary) MayNeedRebuild() bool { return s.hasCause(causeSuspended) }
+
 // Summarize condenses diagnosis. nodes supplies the racks, and the live nodes, which no plan names.
 func Summarize(diagnosis *api.Diagnosis, nodes []api.NodeStatus, isRecoveryManual bool) *Summary {
 	racks, isAlive := map[string]string{}, map[string]bool{}
@@ -73,7 +88,10 @@ func Summarize(diagnosis *api.Diagnosis, nodes []api.NodeStatus, isRecoveryManua
 		cause, requiredCount := classifyPartition(partition, isRecoveryManual)
 		if summary.LacksQuorum && requiredCount == 0 {
 			cause = causeAwaitsQuorum
+		} else if requiredCount == 0 && IsBlockedByLocalErrors(diagnosis, partition.Survivors) {
+			cause = causeLocalError
 		}
+		summary.Starting = append(summary.Starting, partition.Starting...)
 		counted := &summary.Causes[slices.Index(causesBySeverity, cause)]
 		counted.Count++
 		if counted.Count == 1 {
@@ -84,14 +102,14 @@ func Summarize(diagnosis *api.Diagnosis, nodes []api.NodeStatus, isRecoveryManua
 			continue
 		}
 		summary.BlockedCount++
-		if len(partition.WaitingFor)-len(partition.ReplacedDisks) < requiredCount && len(partition.MarkProofs) == 0 {
+		if cause != causeApproved && len(partition.WaitingFor)-len(partition.ReplacedDisks) < requiredCount && len(partition.MarkProofs) == 0 {
 			summary.UnprovableCount++
 			if summary.UnprovableCount == 1 {
 				summary.UnprovableExample = &partition.ID
 			}
 		}
 		down := slices.DeleteFunc(slices.Clone(partition.WaitingFor), func(name string) bool { return isAlive[name] })
-		if cause != causeLostBlock { // A live node that has not supplied a block does not replace one that is down.
+		if cause != causeLostBlock && cause != causeApproved { // A live node that has not supplied a block does not replace one that is down.
 			requiredCount -= len(partition.WaitingFor) - len(down)
 		}
 		donors := listDonors(partition)
@@ -108,6 +126,8 @@ func Summarize(diagnosis *api.Diagnosis, nodes []api.NodeStatus, isRecoveryManua
 			exposure: estimateExposure(partition), donors: slices.DeleteFunc(donors, func(name string) bool { return isAlive[name] }),
 		})
 	}
+	slices.SortFunc(summary.Starting, CompareNames)
+	summary.Starting = slices.Compact(summary.Starting)
 	slices.SortFunc(summary.KeptDisks, CompareNames)
 	summary.KeptDisks = append([]string{}, slices.Compact(summary.KeptDisks)...)
 	summary.Causes = slices.DeleteFunc(summary.Causes, func(counted CauseCount) bool { return counted.Count == 0 })

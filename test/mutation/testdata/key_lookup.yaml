@@ -30,7 +30,7 @@
   test: TestDiagnosisAfterARestartHidesNoLostBlock
 - name: diagnosis_asks_a_server_that_has_yet_to_report
   file: meta/diagnosis/surveyor.go
-  text: 'surveyed = s.addUnreportedPartitions(listed)'
+  text: 'surveyed = s.addUnreportedPartitions(slices.Concat(listed, checked))'
   replacement: ''
   package: testing/incident
   test: TestDiagnosisAfterARestartHidesNoLostBlock

@@ -22,3 +22,45 @@
   replacement: 'return false })'
   package: testing/incident
   test: TestNoConditionAdvisesToEmptyARunningNode
+- name: key_lookup_awaits_the_tables
+  file: meta/diagnosis/table_check.go
+  text: 'return source.Tables.VerifiedBytes < source.Tables.TotalBytes'
+  replacement: 'return false'
+  package: testing/incident
+  test: TestKeyLookupFindsABlockThatNoReadHasMet
+- name: diagnosis_lists_a_pending_approval
+  file: meta/diagnosis/surveyor.go
+  text: 'len(s.listPendingBlocks(found)) > 0 || '
+  replacement: ''
+  package: testing/incident
+  test: TestDiagnosisListsAnApprovalThatIsNotInEffect
+- name: triage_names_a_forced_rebuild
+  file: operator/triage/cause.go
+  text: 'case partition.IsSuspended:'
+  replacement: 'case false:'
+  package: testing/incident
+  test: TestDiagnosisNamesTheRepeatedRebuild
+- name: triage_names_a_pause
+  file: operator/triage/cause.go
+  text: 'case partition.AwaitsResume:'
+  replacement: 'case false:'
+  package: testing/incident
+  test: TestDiagnosisNamesThePauseThatKeepsAPartitionDead
+- name: diagnosis_names_a_starting_node
+  file: meta/diagnosis/description.go
+  text: 's.members.HasUnusedConnection(name) || '
+  replacement: ''
+  package: testing/incident
+  test: TestEmptyRestartNamesTheNodesThatAreStarting
+- name: empty_restart_asks_the_quarantine
+  file: meta/diagnosis/quarantined_copies.go
+  text: 'len(reports) == 0 || len(live) == 0'
+  replacement: 'true'
+  package: testing/incident
+  test: TestEmptyRestartNamesAQuarantinedCopy
+- name: key_lookup_needs_read_tables
+  file: operator/cli/diagnose_keys.go
+  text: ' && len(summary.UnreadPartitions) == 0'
+  replacement: ''
+  package: operator/cli
+  test: TestKeyLookupIsIncompleteWithoutTables

@@ -1,0 +1,15 @@
+# An empty restart was offered beside known copies (row 2311)
+
+**Found by** independent tests of recorded requests and of the operator commands, on 3dd9de4.
+
+**Symptom.** The report said that an approval restarts the partition empty while its nodes were starting, or while a complete copy was in quarantine. It mentioned neither.
+
+**Cause.** The diagnosis knew only live nodes, and only their replicas.
+
+**Fix.** A node connects to the members before it reads its log, so the leader names each awaited node that is connected and not live, and the advice is to wait for it.
+For a report that restarts a partition empty, the leader also asks every live node for its quarantine, and names the holders and the nodes that did not answer.
+The approval is not refused, because a node that never finishes its start would then block it. A process that has not connected yet counts as down.
+
+**Tests.** `TestEmptyRestartNamesTheNodesThatAreStarting` and `TestEmptyRestartNamesAQuarantinedCopy`.
+
+**Cost.** Such a diagnosis takes a second round trip to the nodes, of at most 0.6 s.
