@@ -177,6 +177,9 @@ func printProvisionalDecisions(output io.Writer, partitions []inspect.Partition,
 			formatFullList(partition.WriteSet), formatFullList(partition.WaitingFor))
 	})
 	table.Flush()
+	if slices.ContainsFunc(unproven, func(partition inspect.Partition) bool { return partition.MayBeSuperseded }) {
+		fmt.Fprintln(output, "An unproven partition with a recovery point is complete only if no node under WAITING FOR has continued without these disks.")
+	}
 	if !withDetails {
 		return
 	}

@@ -115,7 +115,7 @@ func TestInspectVerifiesATailByTheSharedMemoryMark(t *testing.T) {
 	inspection, err := cluster.Nodes[1].Inspect()
 	require.NoError(t, err)
 	for lsn, expected := range map[wal.LSN]string{
-		inspection.Log.LastLSN: " proven verified_tail decree 14", inspection.Log.LastLSN + 1: "unproven none",
+		inspection.Log.LastLSN: "unproven verified_tail decree 14", inspection.Log.LastLSN + 1: "unproven none",
 	} {
 		mark.Store(inspection.Identity.LogID, inspection.Identity.Run, lsn)
 		requireOutput(t, runInspect(t, marks, "", directories[1]), exitDone, expected)
@@ -129,7 +129,7 @@ func TestInspectReportsTheReadableDirectoriesAndFailsForTheOthers(t *testing.T) 
 	defer lock.Close()
 	missing := filepath.Join(t.TempDir(), "missing")
 	result := runInspect(t, t.TempDir(), "--json", append(directories, t.TempDir(), missing)...)
-	requireOutput(t, result, exitFailed, `"verdict":"proven"`)
+	requireOutput(t, result, exitFailed, `"verdict":"unproven","rule":"two_witnesses"`, `"waiting_for":["n0"]`, `"may_be_superseded":true`)
 	require.Len(t, result.decodeDocument(t)["directories"], 2)
 	for _, expected := range []string{"in use by another process", "neither a node's identity nor its log", "no such file"} {
 		require.Contains(t, result.stderr, expected)

@@ -7,12 +7,14 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 )
 
-// ValidateCluster refuses directories of different clusters, or of another than cluster, which may be nil.
+// ValidateCluster refuses directories of different clusters or bootstraps, or of another than cluster, which may be nil.
 func ValidateCluster(inputs []Input, cluster *config.Cluster) error {
 	var clusterID, clusterSource string
 	if cluster != nil {
 		clusterID, clusterSource = cluster.ID, "the cluster file"
 	}
+	var origin uint64
+	var originSource string
 	for _, input := range inputs {
 		switch identity := &input.Identity; {
 		case identity.Name == "":
@@ -20,6 +22,11 @@ func ValidateCluster(inputs []Input, cluster *config.Cluster) error {
 			clusterID, clusterSource = identity.ClusterID, input.Path
 		case identity.ClusterID != clusterID:
 			return fmt.Errorf("%s belongs to cluster %s, and %s to cluster %s", input.Path, identity.ClusterID, clusterSource, clusterID)
+		}
+		if own := input.Identity.Definition.GetOrigin(); origin == 0 {
+			origin, originSource = own, input.Path
+		} else if own != 0 && own != origin {
+			return fmt.Errorf("%s and %s belong to different bootstraps or restores of cluster %s: inspect them separately", originSource, input.Path, clusterID)
 		}
 	}
 	return nil
