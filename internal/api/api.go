@@ -81,6 +81,8 @@ type Error struct {
 	Message string `json:"error"`
 	// Leader names the leader, when a member that is not the leader knows it.
 	Leader string `json:"leader,omitempty"`
+	// LeaderAddress is the admin address that this member has for Leader. The caller's cluster file may have another.
+	LeaderAddress string `json:"leader_address,omitempty"`
 	// AwaitsNodes is set by a new leader that answers once it knows which nodes are alive, which can take a lease.
 	AwaitsNodes bool `json:"awaits_nodes,omitempty"`
 	// IsWaiting is set by a leader whose Message names what the request waits for.
@@ -266,6 +268,10 @@ type StopCheck struct {
 	LosesConfirmation bool `json:"loses_confirmation,omitempty"`
 	// ExpiredCertificates names the running targets that could not connect again, because their certificates have expired.
 	ExpiredCertificates []string `json:"expired_certificates,omitempty"`
+	// FailedLinks lists the pairs of remaining processes that the service would need, and that did not reach each other.
+	FailedLinks []Link `json:"failed_links,omitempty"`
+	// RemainingVoters names the current voters that are no targets, if a member is one.
+	RemainingVoters []string `json:"-"`
 	// Conditions holds those of WaitingFor and ExpiredCertificates. PathDrain omits them.
 	Conditions []Condition `json:"conditions"`
 }

@@ -47,6 +47,8 @@ type MemberChange struct {
 type MemberRole struct {
 	Name string `json:"name"`
 	Role string `json:"role"`
+	// Address is that of the member's voter, which a move keeps until it is complete.
+	Address string `json:"address"`
 }
 
 // MetaStatus describes one metadata member.

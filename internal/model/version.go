@@ -91,6 +91,8 @@ const (
 	HolderPingVersion ClusterVersion = 5
 	// MissedSealVersion permits Record.MissedSeals.
 	MissedSealVersion ClusterVersion = 5
+	// LinkCheckVersion permits wire.Fence.ProbedPeers, and with it wire.FenceReply.ReachedPeers.
+	LinkCheckVersion ClusterVersion = 5
 	// AwaitedCopyVersion permits Evidence.Awaited and wire.Assignment.DownNodes.
 	AwaitedCopyVersion ClusterVersion = 5
 	// DonationCandidateVersion permits wire.EntryRequest.ID, and with it the other fields of a salvage's requests and replies.

@@ -19,6 +19,7 @@ type healthState struct {
 	timedAt  time.Duration
 	// isReferenceDue is set from an impaired peer's probe until the next sync is timed.
 	isReferenceDue bool
+	linkChecks     []*linkCheck
 }
 
 func (n *Node) isImpaired() bool { return n.health.check.Impairment != wire.ImpairmentNone }
@@ -31,6 +32,7 @@ func (n *Node) applyHealthCheck(check *wire.HealthCheck) {
 
 func (n *Node) tickHealth(now time.Duration) {
 	n.sendProbes(now)
+	n.tickLinkChecks(now)
 	n.timeDisk(now)
 	n.health.probes.watched = n.health.probes.watched[:0]
 }

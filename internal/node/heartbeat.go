@@ -193,6 +193,10 @@ func (n *Node) handleFence(fence *wire.Fence) {
 	if fence.Run != n.identity.current.Run {
 		return
 	}
+	if len(fence.ProbedPeers) > 0 {
+		n.startLinkCheck(fence)
+		return
+	}
 	isDurable := true
 	for _, item := range fence.Items {
 		if item.Ballot != 0 {

@@ -140,6 +140,7 @@ func (n *Node) handleProbe(from model.NodeID, probe *wire.PeerProbe) {
 		n.driver.SendLive(from, probe)
 		return
 	}
+	n.noteLinkEcho(from, probe)
 	index := probes.findPending(from)
 	if index < 0 || probe.Run != n.identity.current.Run {
 		return

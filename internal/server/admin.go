@@ -86,9 +86,7 @@ func (s *metaServer) newAdminHandler() http.Handler {
 	handleAdmin(mux, s, api.PathQuarantinePurge, func(leader *meta.Leader, request *api.Request, done func(api.TaskState, error)) {
 		leader.PollPurge(request.TaskID, request.Node, request.Names, done)
 	})
-	handleAdmin(mux, s, api.PathCheckStop, func(leader *meta.Leader, request *api.Request, done func(api.StopCheck, error)) {
-		leader.CheckStop(request.Nodes, done)
-	})
+	handleAdmin(mux, s, api.PathCheckStop, s.checkStop)
 	handleAdmin(mux, s, api.PathDrain, func(leader *meta.Leader, request *api.Request, done func(api.DrainState, error)) {
 		leader.Drain(request.Node, done)
 	})
@@ -210,8 +208,9 @@ func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, ope
 			case err == nil:
 				admin.WriteJSON(writer, http.StatusOK, result)
 			case errors.Is(err, meta.ErrNotLeader):
+				leaderName := s.getOtherLeader()
 				admin.WriteJSON(writer, http.StatusServiceUnavailable, api.Error{
-					Message: err.Error(), Leader: s.getOtherLeader(), AwaitsNodes: errors.Is(err, meta.ErrNodesUnheard),
+					Message: err.Error(), Leader: leaderName, LeaderAddress: s.findAdminAddress(leaderName), AwaitsNodes: errors.Is(err, meta.ErrNodesUnheard),
 					IsWaiting: errors.As(err, new(meta.WaitError)),
 				})
 			case errors.Is(err, errMalformed):

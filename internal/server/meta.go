@@ -220,6 +220,7 @@ func (s *metaServer) Restore(reader io.Reader) error {
 
 func (s *metaServer) BecomeLeader(term uint64) {
 	s.loop.run(func() {
+		s.updateMemberList() // The first answers must not wait for its period.
 		s.service.BecomeLeader(term, newRandomID())
 		s.announceTerm(term)
 	})

@@ -108,8 +108,17 @@ func (s *metaServer) changeMembers(done func(api.MemberChange, error), change fu
 		}
 		s.updateMemberList()
 		for _, member := range s.metas {
-			result.Members = append(result.Members, api.MemberRole{Name: member.Name, Role: api.GetMemberRole(member)})
+			result.Members = append(result.Members, api.MemberRole{Name: member.Name, Role: api.GetMemberRole(member), Address: member.Address})
 		}
 		done(result, err)
 	})
+}
+
+// findAdminAddress returns that of the named member in the applied configuration, or "". It runs off the loop.
+func (s *metaServer) findAdminAddress(name string) string {
+	members, _, _ := s.member.ListMembers()
+	if index := slices.IndexFunc(members, func(member config.Meta) bool { return member.Name == name }); index >= 0 {
+		return members[index].AdminAddress
+	}
+	return ""
 }

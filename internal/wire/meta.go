@@ -106,7 +106,12 @@ type Fence struct {
 	Items  []FenceItem
 	// Epoch is the leader's service epoch.
 	Epoch model.ServiceEpoch
+	// ProbedPeers, in a survey without items, asks for a round trip to each of these nodes. It needs model.LinkCheckVersion.
+	ProbedPeers []model.NodeID
 }
+
+// LinkCheckTimeout is how long a node waits for the echoes of Fence.ProbedPeers.
+const LinkCheckTimeout = time.Second
 
 // FenceReply answers a Fence once its promises are durable.
 type FenceReply struct {
@@ -115,4 +120,6 @@ type FenceReply struct {
 	Evidence []model.Evidence
 	// HasUnreadFiles is set for a survey whose Evidence may lack a lost block that an earlier run knew.
 	HasUnreadFiles bool
+	// ReachedPeers lists those of Fence.ProbedPeers that have answered.
+	ReachedPeers []model.NodeID
 }

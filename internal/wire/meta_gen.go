@@ -547,8 +547,8 @@ func (z *CommitReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Fence) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
@@ -579,6 +579,14 @@ func (z *Fence) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ProbedPeers)))
+	for za0002 := range z.ProbedPeers {
+		o, err = z.ProbedPeers[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ProbedPeers", za0002)
+			return
+		}
 	}
 	return
 }
@@ -671,6 +679,27 @@ func (z *Fence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ProbedPeers")
+			return
+		}
+		if cap(z.ProbedPeers) >= int(zb0004) {
+			z.ProbedPeers = (z.ProbedPeers)[:zb0004]
+		} else {
+			z.ProbedPeers = make([]model.NodeID, zb0004)
+		}
+		for za0002 := range z.ProbedPeers {
+			bts, err = z.ProbedPeers[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ProbedPeers", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -689,7 +718,10 @@ func (z *Fence) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += 1 + z.Items[za0001].Partition.Msgsize() + z.Items[za0001].Epoch.Msgsize() + z.Items[za0001].Ballot.Msgsize()
 	}
-	s += z.Epoch.Msgsize()
+	s += z.Epoch.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.ProbedPeers {
+		s += z.ProbedPeers[za0002].Msgsize()
+	}
 	return
 }
 
@@ -770,8 +802,8 @@ func (z *FenceItem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FenceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
@@ -787,6 +819,14 @@ func (z *FenceReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.HasUnreadFiles)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReachedPeers)))
+	for za0002 := range z.ReachedPeers {
+		o, err = z.ReachedPeers[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ReachedPeers", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -844,6 +884,27 @@ func (z *FenceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReachedPeers")
+			return
+		}
+		if cap(z.ReachedPeers) >= int(zb0003) {
+			z.ReachedPeers = (z.ReachedPeers)[:zb0003]
+		} else {
+			z.ReachedPeers = make([]model.NodeID, zb0003)
+		}
+		for za0002 := range z.ReachedPeers {
+			bts, err = z.ReachedPeers[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReachedPeers", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -862,7 +923,10 @@ func (z *FenceReply) Msgsize() (s int) {
 	for za0001 := range z.Evidence {
 		s += z.Evidence[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.ReachedPeers {
+		s += z.ReachedPeers[za0002].Msgsize()
+	}
 	return
 }
 

@@ -43,6 +43,8 @@ type greeting struct {
 	GroupID uint64
 	// IsCallback marks a stream that only checks which run answers at the receiver's address, or reads its peerStatus.
 	IsCallback bool
+	// ProbedPeers, in a callback, names the members that the receiver dials before it answers.
+	ProbedPeers []string `json:",omitempty"`
 }
 
 func (g greeting) getServerID() string { return cmp.Or(g.ServerID, g.Name) }
@@ -99,6 +101,8 @@ type peerStatus struct {
 	WallTime int64
 	// FirstOwnIndex is likewise the result of Config.GetFirstOwnIndex.
 	FirstOwnIndex uint64
+	// UnreachedPeers lists those of greeting.ProbedPeers that did not answer. It is empty if the member's program dials none.
+	UnreachedPeers []string `json:",omitempty"`
 	// LastCommand is the last command up to Committed. It is zero in a callback, and if the member's program does not report it.
 	LastCommand commandID
 }
@@ -121,10 +125,10 @@ type handshake struct {
 }
 
 // sendGreeting runs the handshake of a stream that was dialed to the server id.
-func (m *Member) sendGreeting(stream net.Conn, id, address, replaced string, reason purpose) (handshake, error) {
+func (m *Member) sendGreeting(stream net.Conn, id, address, replaced string, reason purpose, probedPeers []string) (handshake, error) {
 	peer, isCallback := getServerName(id), reason != purposeRaft
 	sent := m.createGreeting(peer)
-	sent.IsCallback = isCallback
+	sent.IsCallback, sent.ProbedPeers = isCallback, probedPeers
 	var received greeting
 	if err := exchangeMessages(stream, sent, &received); err != nil {
 		return handshake{}, err
@@ -193,6 +197,7 @@ func (m *Member) answerGreeting(stream net.Conn) (bool, error) {
 	}
 	if received.IsCallback {
 		own.WallTime, own.FirstOwnIndex = m.config.GetWallTime(), m.config.GetFirstOwnIndex()
+		own.UnreachedPeers = m.listUnreachedPeers(received.ProbedPeers)
 		return false, writeMessage(stream, own)
 	}
 	// A server that was removed, or is about to get a new ID, learns that from the greeting, and has no effect on this member.
@@ -358,8 +363,8 @@ func (m *Member) dialAddress(ctx context.Context, id, address string, reason pur
 	return m.dialReplacement(ctx, id, address, "", reason)
 }
 
-// dialReplacement is dialAddress with the argument replaced of claimAddress.
-func (m *Member) dialReplacement(ctx context.Context, id, address, replaced string, reason purpose) (net.Conn, handshake, error) {
+// dialReplacement is dialAddress with the argument replaced of claimAddress, and with greeting.ProbedPeers.
+func (m *Member) dialReplacement(ctx context.Context, id, address, replaced string, reason purpose, probedPeers ...string) (net.Conn, handshake, error) {
 	peer := getServerName(id)
 	connection, err := m.config.Dial(ctx, peer, address)
 	if err != nil {
@@ -368,7 +373,7 @@ func (m *Member) dialReplacement(ctx context.Context, id, address, replaced stri
 	stream := closeWithContext(ctx, connection)
 	var result handshake
 	if err = stream.SetDeadline(time.Now().Add(rpcTimeout)); err == nil {
-		result, err = m.sendGreeting(stream, id, address, replaced, reason)
+		result, err = m.sendGreeting(stream, id, address, replaced, reason, probedPeers)
 	}
 	if err != nil {
 		stream.Close()

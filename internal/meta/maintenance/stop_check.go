@@ -5,11 +5,9 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
-	"github.com/pinecrest-freight/salvor/internal/meta/diagnosis"
 	"github.com/pinecrest-freight/salvor/internal/meta/members"
 	"github.com/pinecrest-freight/salvor/internal/meta/operation"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // listPartitionsOf returns the sorted partitions that have a copy on any of nodes.
@@ -24,44 +22,53 @@ func (h *Handler) listPartitionsOf(nodes []model.NodeID) (partitions []model.Par
 // checkNodeStop tells whether each partition with a copy on the named nodes would be writable without them. A
 // member counts only if it answers now, so "cannot tell" is no.
 func (h *Handler) checkNodeStop(names []string, done func(api.StopCheck, error)) {
+	h.surveyRemainingNodes(names, false, func(check api.StopCheck, err error) {
+		if err == nil && check.OK && h.State.Definition.HasVersion(model.LinkCheckVersion) {
+			h.surveyRemainingNodes(names, true, done)
+		} else {
+			done(check, err)
+		}
+	})
+}
+
+// surveyRemainingNodes is one round of checkNodeStop. With hasProbes, two remaining members must also reach each other.
+func (h *Handler) surveyRemainingNodes(names []string, hasProbes bool, done func(api.StopCheck, error)) {
 	nodes, err := h.nodes.FindNodes(names)
 	if err != nil {
 		done(api.StopCheck{}, err)
 		return
 	}
-	var asked []model.NodeID
-	for _, partition := range h.listPartitionsOf(nodes) {
-		asked = append(asked, h.planner.ListRemaining(&h.partitions.GetEntry(partition).Progress, h.GetRecord(partition), nodes)...)
+	listRemaining := func(partition model.PartitionID) []model.NodeID {
+		return h.planner.ListRemaining(&h.partitions.GetEntry(partition).Progress, h.GetRecord(partition), nodes)
 	}
-	slices.Sort(asked)
-	asked = slices.Compact(asked)
-	id := h.operations.NewReplyID()
-	h.operations.AskNodes(id, asked, func(node model.NodeID) wire.Message { return h.operations.NewSurvey(node, id, nil) },
-		diagnosis.SurveyTimeout, func(model.NodeID, wire.Message) {}, func(silent []model.NodeID, err error) {
-			check := api.StopCheck{AtRisk: []model.PartitionID{}, LocalErrors: h.nodes.ListLocalErrors()}
-			var waitingFor []model.NodeID
-			for _, partition := range h.listPartitionsOf(nodes) {
-				record := h.GetRecord(partition)
-				remaining := slices.DeleteFunc(h.planner.ListRemaining(&h.partitions.GetEntry(partition).Progress, record, nodes), func(node model.NodeID) bool {
-					return slices.Contains(silent, node) || !slices.Contains(asked, node)
-				})
-				if len(remaining) >= 2 {
-					continue
-				}
-				check.AtRisk = append(check.AtRisk, partition)
-				for _, holder := range record.Copies {
-					if !slices.Contains(remaining, holder.Node) && !slices.Contains(nodes, holder.Node) {
-						waitingFor = append(waitingFor, holder.Node)
-					}
+	var groups [][]model.NodeID
+	for _, partition := range h.listPartitionsOf(nodes) {
+		groups = append(groups, listRemaining(partition))
+	}
+	h.surveyLinks(groups, hasProbes, func(survey *linkSurvey, err error) {
+		check := api.StopCheck{AtRisk: []model.PartitionID{}, LocalErrors: h.nodes.ListLocalErrors()}
+		var waitingFor []model.NodeID
+		for _, partition := range h.listPartitionsOf(nodes) {
+			remaining := slices.DeleteFunc(listRemaining(partition), func(node model.NodeID) bool { return !survey.hasAnswered(node) })
+			failedLinks, hasWorkingLink := survey.listFailedLinks(remaining, h.GetNodeName)
+			if hasWorkingLink {
+				continue
+			}
+			check.AtRisk = append(check.AtRisk, partition)
+			check.AddFailedLinks(failedLinks)
+			for _, holder := range h.GetRecord(partition).Copies {
+				if !slices.Contains(remaining, holder.Node) && !slices.Contains(nodes, holder.Node) {
+					waitingFor = append(waitingFor, holder.Node)
 				}
 			}
-			slices.Sort(waitingFor)
-			check.OK, check.WaitingFor = len(check.AtRisk) == 0, h.GetNodeNames(slices.Compact(waitingFor))
-			h.commits.AddLostConfirmation(&check, names)
-			live := slices.DeleteFunc(slices.Clone(nodes), func(node model.NodeID) bool { return !h.nodes.GetSession(node).IsLive() })
-			h.members.AddExpiredCertificates(&check, h.GetNodeNames(live))
-			done(check, err)
-		})
+		}
+		slices.Sort(waitingFor)
+		check.OK, check.WaitingFor = len(check.AtRisk) == 0, h.GetNodeNames(slices.Compact(waitingFor))
+		h.commits.AddLostConfirmation(&check, names)
+		live := slices.DeleteFunc(slices.Clone(nodes), func(node model.NodeID) bool { return !h.nodes.GetSession(node).IsLive() })
+		h.members.AddExpiredCertificates(&check, h.GetNodeNames(live))
+		done(check, err)
+	})
 }
 
 // CheckStop tells whether every partition would stay writable, and the metadata service would keep its quorum, without
@@ -102,6 +109,11 @@ func (h *Handler) CheckStop(targets []string, answer func(api.StopCheck, error))
 			h.checkNodeStop(nodes, func(check api.StopCheck, err error) {
 				if check.LosesQuorum = !keepsQuorum(); check.LosesQuorum {
 					check.OK, check.WaitingFor = false, append(listUnconfirmed(), check.WaitingFor...)
+				}
+				for _, member := range h.File.ListVoters() {
+					if !slices.Contains(stopped, member.Name) && !slices.Contains(listUnconfirmed(), member.Name) {
+						check.RemainingVoters = append(check.RemainingVoters, member.Name)
+					}
 				}
 				for _, member := range h.members.ListMembers() {
 					if member.Alive && slices.Contains(stopped, member.Name) {

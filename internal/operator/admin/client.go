@@ -42,6 +42,16 @@ func (e waitError) Error() string { return string(e) }
 
 func (waitError) Unwrap() error { return ErrNoLeader }
 
+// followerError is the answer of a member that knows the leader. An older program omits the leader's address.
+type followerError struct {
+	message string
+	leader  config.Meta
+}
+
+func (e followerError) Error() string {
+	return fmt.Sprintf("%s (it follows %s)", e.message, e.leader.Name)
+}
+
 // statusError is a failure without an api.Error.
 type statusError struct {
 	statusCode int
@@ -185,17 +195,25 @@ func callMembers[Response any](ctx context.Context, c *Client, path string, requ
 	}()
 	results, returned := make(chan result), make(chan struct{})
 	defer close(returned)
-	var asked []config.Meta
+	namedLeaders := make(chan config.Meta)
+	noteLeader := func(leader config.Meta) {
+		select {
+		case namedLeaders <- leader:
+		case <-returned:
+		}
+	}
+	// unlisted has the leaders that followers have named at an address which the directory lacks, as while the leader is moved.
+	var asked, unlisted []config.Meta
 	var failures []string
 	for len(asked) == 0 || len(failures) < len(asked) {
 		_, changed := c.directory.GetList()
-		for _, member := range c.directory.ListEndpoints() {
+		for _, member := range slices.Concat(c.directory.ListEndpoints(), unlisted) {
 			if slices.Contains(asked, member) {
 				continue
 			}
 			asked = append(asked, member)
 			go func() {
-				response, err := c.postWithRetries(callContext, member, path, body)
+				response, err := c.postWithRetries(callContext, member, path, body, noteLeader)
 				select {
 				case results <- result{member, response, err}:
 				case <-returned:
@@ -205,6 +223,11 @@ func callMembers[Response any](ctx context.Context, c *Client, path string, requ
 		var result result
 		select {
 		case result = <-results:
+		case leader := <-namedLeaders:
+			if !slices.ContainsFunc(asked, func(member config.Meta) bool { return member.AdminAddress == leader.AdminAddress }) {
+				unlisted = append(unlisted, leader)
+			}
+			continue
 		case <-changed:
 			continue
 		}
@@ -233,13 +256,17 @@ func isRefusal(err error) bool {
 	return errors.As(err, &refusal)
 }
 
-// postWithRetries repeats a request until the member answers as the leader, or ElectionTimeout has passed.
-func (c *Client) postWithRetries(ctx context.Context, member config.Meta, path string, body []byte) ([]byte, error) {
+// postWithRetries repeats a request until the member answers as the leader, or ElectionTimeout has passed. It passes each
+// leader that the member names to noteLeader.
+func (c *Client) postWithRetries(ctx context.Context, member config.Meta, path string, body []byte, noteLeader func(config.Meta)) ([]byte, error) {
 	deadline := time.Now().Add(c.ElectionTimeout)
 	for {
 		response, err := c.postRequest(ctx, member, path, body)
 		if err == nil || isRefusal(err) || errors.Is(err, errWrongPeer) || errors.Is(err, errAwaitsNodes) {
 			return response, err
+		}
+		if follower, isFollower := errors.AsType[followerError](err); isFollower && follower.leader.AdminAddress != "" {
+			noteLeader(follower.leader)
 		}
 		if ctx.Err() != nil {
 			return nil, fmt.Errorf("no answer within %s", c.RequestTimeout)
@@ -311,7 +338,7 @@ func decodeFailure(response *http.Response, path string) error {
 		return waitError(failure.Message)
 	}
 	if failure.Leader != "" {
-		return fmt.Errorf("%s (it follows %s)", failure.Message, failure.Leader)
+		return followerError{failure.Message, config.Meta{Name: failure.Leader, AdminAddress: failure.LeaderAddress}}
 	}
 	return errors.New(failure.Message)
 }

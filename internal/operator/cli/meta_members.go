@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
 
@@ -34,19 +36,40 @@ member to the file's address. No node or client restarts.`,
 		defer cancel()
 		for {
 			result, err := o.client.AddMember(o.Context(), member)
-			if err != nil {
+			if err != nil && err.Error() == meta.ErrNotBootstrapped.Error() {
+				return fmt.Errorf("the members at the addresses of this file are empty. If the cluster has data, do NOT bootstrap: %s has founded a group of its own. "+
+					"Stop it. Move one member at a time, and replace a sole member by adding another name", member.Name)
+			} else if err != nil {
 				return err
-			} else if result.IsComplete {
+			}
+			var current api.MemberRole
+			if index := slices.IndexFunc(result.Members, func(other api.MemberRole) bool { return other.Name == member.Name }); index >= 0 {
+				current = result.Members[index]
+			}
+			if result.IsComplete {
 				summary := fmt.Sprintf("%s is a %s at %s", member.Name, api.GetMemberRole(member), member.Address)
-				if member.Standby && slices.Contains(result.Members, api.MemberRole{Name: member.Name, Role: api.MemberVoter}) {
+				if member.Standby && current.Role == api.MemberVoter {
 					summary = fmt.Sprintf("%s is a voter at %s, because another standby is down or behind; repair or remove that one first", member.Name, member.Address)
 				}
 				return printMemberChange(o, result, summary)
 			} else if ctx.Err() != nil {
-				return fmt.Errorf("member %s has not caught up yet, and the change continues; check its log, or cancel with `salvor meta remove %[1]s`", member.Name)
+				return fmt.Errorf("member %s has not caught up yet, and the change continues; check its log%s", member.Name, adviseOnCancellation(member, current))
 			}
 		}
 	})
+}
+
+// adviseOnCancellation continues the error of an unfinished addition. A removal would also remove the voter that has the name now.
+func adviseOnCancellation(added config.Meta, current api.MemberRole) string {
+	switch {
+	case current.Role != api.MemberVoter:
+		return fmt.Sprintf(", or cancel with `salvor meta remove %s`", added.Name)
+	case current.Address != added.Address:
+		return fmt.Sprintf(". The process at %s keeps its vote; to cancel the move, put its addresses back into the cluster file, and run `salvor meta add %s`",
+			current.Address, added.Name)
+	default:
+		return ""
+	}
 }
 
 func newMetaRemoveCommand() *cobra.Command {

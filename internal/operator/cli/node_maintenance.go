@@ -50,6 +50,9 @@ func describeStopRisk(check *api.StopCheck) string {
 		risks = append(risks, fmt.Sprintf("%s would not be writable (%s)",
 			formatCount(len(check.AtRisk), "partition"), formatList(check.AtRisk, maxListedRows)))
 	}
+	if len(check.FailedLinks) > 0 {
+		risks = append(risks, "check the network between these pairs, which did not reach each other: "+formatList(check.FailedLinks, maxListedRows))
+	}
 	if len(check.WaitingFor) > 0 {
 		kind := "nodes"
 		if check.LosesQuorum {

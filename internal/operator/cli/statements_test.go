@@ -40,3 +40,16 @@ func TestRepeatedApprovalNamesTheNewReport(t *testing.T) {
 	startFakeLeader(t, map[string]any{api.PathApprove: api.Recovery{HasNewReport: true}, api.PathRecover: api.Recovery{}})
 	requireOutput(t, runCommandLine(t, "recover", "--partition", "1", "--accept-loss", "t"), exitNotAllWell, "An earlier request stored this approval")
 }
+
+func TestUnfinishedMoveIsNotCancelledByARemoval(t *testing.T) {
+	addMember := func(role string) string {
+		startFakeLeader(t, map[string]any{api.PathAddMember: api.MemberChange{Members: []api.MemberRole{{Name: "m0", Role: role, Address: "former:7400"}}}})
+		result := runCommandLine(t, "meta", "add", "m0", "--wait=1ms")
+		requireOutput(t, result, exitFailed)
+		return result.stderr
+	}
+	require.Contains(t, addMember(api.MemberStandby), "salvor meta remove m0")
+	advice := addMember(api.MemberVoter)
+	require.NotContains(t, advice, "meta remove")
+	require.Contains(t, advice, "former:7400 keeps its vote")
+}

@@ -64,3 +64,51 @@
   replacement: ''
   package: operator/cli
   test: TestKeyLookupIsIncompleteWithoutTables
+- name: stop_needs_a_link_between_the_rest
+  file: meta/maintenance/link_survey.go
+  text: 'if !s.hasProbes || '
+  replacement: 'if true || '
+  package: testing/incident
+  test: TestPrimaryIsNotSafeToStopWhileItsBackupsAreCutApart
+- name: stop_needs_an_electable_voter
+  file: server/meta_stop_check.go
+  text: 'if voteCount >= quorumSize {'
+  replacement: 'if true {'
+  package: server
+  test: TestStopNeedsAVoterThatReachesAQuorum
+- name: inspect_needs_every_member
+  file: operator/inspect/report.go
+  text: 'decision.Loss == nil && len(absent) > 0'
+  replacement: 'false'
+  package: testing/incident
+  test: TestInspectProvesNoCopyThatOthersMayHaveSuperseded
+- name: inspect_compares_bootstraps
+  file: operator/inspect/nodes.go
+  text: 'own != 0 && own != origin'
+  replacement: 'false'
+  package: testing/incident
+  test: TestInspectRefusesTheDisksOfTwoBootstraps
+- name: caller_asks_the_named_leader
+  file: operator/admin/client.go
+  text: 'noteLeader(follower.leader)'
+  replacement: '_ = follower'
+  package: operator/admin
+  test: TestLeaderIsFoundAtTheAddressThatAFollowerNames
+- name: move_is_not_cancelled_by_a_removal
+  file: operator/cli/meta_members.go
+  text: 'case current.Role != api.MemberVoter:'
+  replacement: 'case true:'
+  package: operator/cli
+  test: TestUnfinishedMoveIsNotCancelledByARemoval
+- name: member_dials_the_probed_peers
+  file: meta/consensus/handshake.go
+  text: 'm.listUnreachedPeers(received.ProbedPeers)'
+  replacement: 'nil'
+  package: meta/consensus
+  test: TestLinkCheckFindsFollowersThatCannotDialEachOther
+- name: new_leader_reads_the_members
+  file: server/meta.go
+  text: 's.updateMemberList() // The first answers must not wait for its period.'
+  replacement: ''
+  package: server
+  test: TestNewLeaderKnowsTheAppliedMembers
