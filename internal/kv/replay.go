@@ -53,6 +53,8 @@ type replayedKey struct {
 	isUnchanged bool
 	// isSkipped is set once an assignment of the whole key has been omitted.
 	isSkipped bool
+	// isWritten is set once a command on the key has been selected.
+	isWritten bool
 	// mergedNames holds the hashes for recordOrigin.
 	mergedNames []uint64
 	hasCounter  bool
@@ -244,6 +246,11 @@ func (r *replayRun) hasRepeatedElement(key *replayedKey, incarnation model.Decre
 	return r.repeatsEarlierWrite(key, incarnation, r.Decree) || len(lost) > 0 && record.Decree >= incarnation && model.Decree(lost[0]) < r.Decree
 }
 
+// hasReplayedIncrement reports whether the changed element name includes an increment that precedes the lost assignment.
+func (r *replayRun) hasReplayedIncrement(key *replayedKey, name []byte) bool {
+	return slices.Contains(key.mergedNames, model.HashElementName(name)) || r.repeatsEarlierWrite(key, r.findElement(key, name).Decree, r.Decree)
+}
+
 // noteLaterWrites adds the writes for which the assignment change is omitted to r.laterWrites.
 func (r *replayRun) noteLaterWrites(change *command.Change) {
 	key := r.keysByName[string(change.Words[1])]
@@ -296,7 +303,7 @@ func (r *replayRun) selectCommands() (commands [][][]byte, result model.ReplayRe
 			isDependent = isDependent || change.Effect == command.EffectDependent
 			switch changeResult := r.checkChange(&change, isCounter); changeResult {
 			case model.ReplayApplied:
-				commands = append(commands, change.Words)
+				commands, r.keysByName[string(change.Words[1])].isWritten = append(commands, change.Words), true
 			case model.ReplayOverwritten:
 				if isOverwritten = true; change.Effect != command.EffectExpiry {
 					result = model.ReplayMerged
@@ -335,13 +342,15 @@ func (r *replayRun) checkChange(change *command.Change, isCounter bool) model.Re
 		return model.ReplayChangedCounter
 	case isUncertain && change.Effect == command.EffectAssignment:
 		return model.ReplayUnknownDelete
-	case isWholeKey && isChanged && change.Effect == command.EffectAssignment && r.hasOlderContent(key):
+	case isWholeKey && isChanged && change.Effect == command.EffectAssignment && (key.isWritten || r.hasOlderContent(key)):
 		return model.ReplayNotSuperseded
 	case isWholeKey && isChanged:
 		key.isSkipped = key.isSkipped || change.Effect == command.EffectAssignment
 		return model.ReplayOverwritten
 	case key.isSkipped || !key.isUnchanged && !key.Exists:
 		return model.ReplayReplacedKey
+	case isChanged && change.Effect == command.EffectAssignment && r.hasReplayedIncrement(key, change.ElementName):
+		return model.ReplayNotSuperseded
 	case isChanged && change.Effect == command.EffectAssignment:
 		return model.ReplayOverwritten
 	case change.Effect != command.EffectIncrement:

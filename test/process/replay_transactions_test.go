@@ -106,6 +106,22 @@ var replayCases = map[string]replayCase{
 		lost: []string{"a: RPUSH @l a; RPUSH @m a", "DEL @m"}, later: []string{"RPUSH @m x", "a: RPUSH @l a; RPUSH @m a", "RPUSH @m y"}, query: "LRANGE @m 0 -1",
 		fromLog: "already_present undecidable => [x a y]",
 	},
+	"appended and deleted in one transaction": {
+		lost: []string{"RPUSH @l a; DEL @l; SADD @done a"}, later: []string{"RPUSH @l b"}, query: "LRANGE @l 0 -1",
+		fromLog: "undecidable => [b]", fromCheckpoint: "merged => [b]",
+	},
+	"incremented and reset in one transaction": {
+		lost: []string{"HINCRBY @h n 1; HSET @h n 0"}, later: []string{"HINCRBY @h n 10"}, query: "HGET @h n", fromLog: "undecidable => 10",
+	},
+	"incremented before a resent reset": {
+		lost: []string{"INCR @n", "a: MSET @n 0"}, later: []string{"a: MSET @n 0"}, query: "GET @n",
+		fromLog: "undecidable already_present => 0", fromCheckpoint: "already_present => 0",
+	},
+	"deleted between two resent writes": {
+		lost:  []string{"a: SET @s a; HSET @h old a", "DEL @h", "b: HSET @h new b"},
+		later: []string{"a: SET @s a; HSET @h old a", "b: HSET @h new b"}, query: "HEXISTS @h old",
+		fromLog: "already_present undecidable already_present => 1", fromCheckpoint: "already_present undecidable => 1",
+	},
 	"ID reused": {
 		lost: []string{"a: RPUSH @events a"}, later: []string{"a: RPUSH @events x"}, query: "LRANGE @events 0 -1", fromLog: "undecidable => [x]",
 	},
@@ -164,7 +180,7 @@ var replayCases = map[string]replayCase{
 	},
 	"reset after a merged increment": {
 		lost: []string{"HINCRBY @h n 1", "HSET @h n 0"}, later: []string{"HINCRBY @h n 10"}, query: "HGET @h n",
-		fromLog: "applied changed_since => 11", fromCheckpoint: "undecidable => 10",
+		fromLog: "applied undecidable => 11", fromCheckpoint: "undecidable => 10",
 	},
 	"queue": {
 		kept: []string{"RPUSH @q a b"}, lost: []string{"RPUSH @q c", "LPOP @q"}, query: "LRANGE @q 0 -1",

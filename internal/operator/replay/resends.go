@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/kv/command"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -112,4 +113,31 @@ func (r *lossReplay) includesResend(writes model.LaterWrites) bool {
 		}
 	}
 	return false
+}
+
+// withholdUndoneIncrements withholds each of transactions, which are in order, that adds to a value which a later one assigns, if the
+// application has resent that one. The increment would follow the assignment that had undone it.
+func (r *lossReplay) withholdUndoneIncrements(transactions []*lostTransaction) {
+	type target struct{ key, elementName string }
+	isResent, isAssigned := map[model.Decree]bool{}, map[target]bool{}
+	for _, known := range r.resends {
+		isResent[known.lostDecree] = true
+	}
+	for _, t := range slices.Backward(transactions) {
+		var assigned []target
+		for _, words := range t.request.Commands {
+			for _, change := range command.SplitChanges(words) {
+				changed := target{string(change.Words[1]), string(change.ElementName)}
+				isCumulative := change.Effect == command.EffectIncrement || change.Effect == command.EffectAppend
+				if isCumulative && (isAssigned[changed] || isAssigned[target{key: changed.key}]) {
+					t.withholdTransaction(model.ReplayLookup, OutcomeUndecidable, "the application has resent a later lost write, which replaces a value that it adds to")
+				} else if change.Effect == command.EffectAssignment && isResent[t.order.Decree] {
+					assigned = append(assigned, changed)
+				}
+			}
+		}
+		for _, changed := range assigned {
+			isAssigned[changed] = true
+		}
+	}
 }

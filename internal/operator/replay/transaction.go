@@ -221,6 +221,7 @@ func (r *lossReplay) listTransactions(entries []*candidate, sources []*lostCheck
 	slices.SortStableFunc(transactions, func(a, b *lostTransaction) int {
 		return cmp.Or(r.compareAge(&a.candidate, &b.candidate), cmp.Compare(a.order.Ballot, b.order.Ballot))
 	})
+	r.withholdUndoneIncrements(transactions)
 	addExpiries(transactions)
 	return transactions
 }

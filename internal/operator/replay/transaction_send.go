@@ -178,5 +178,14 @@ func (r *lossReplay) sendTransaction(ctx context.Context, t *lostTransaction, is
 			result.Outcome, result.Reason = cmp.Or(outcomesByResult[decision], OutcomeUndecidable), decision.String()
 		}
 	}
+	// A resend repeats one transaction, and a withheld copy may have the effects of others.
+	if !slices.ContainsFunc(results, func(result Result) bool { return result.Outcome.NeedsReview() }) {
+		for index, part := range parts {
+			if part.request.Replay.IsCopy && part.withheld.NeedsReview() && part.request.Replay.Mode == model.ReplayLookup &&
+				model.ReplayResult(response.Value[index]) == model.ReplayResent {
+				results[index].Outcome, results[index].Reason = part.withheld, part.reason
+			}
+		}
+	}
 	return results, nil
 }

@@ -64,3 +64,21 @@
   replacement: 'false &&'
   package: ../test/process
   test: TestPrimaryRefusesEachUnsafeReplay
+- name: replay_omits_no_delete_of_its_own_append
+  file: kv/replay.go
+  text: '(key.isWritten ||'
+  replacement: '(false ||'
+  package: ../test/process
+  test: TestLostTransactionsAreReplayedOnceOrListed
+- name: replay_adds_nothing_after_a_resent_assignment
+  file: operator/replay/transaction.go
+  text: 'r.withholdUndoneIncrements(transactions)'
+  replacement: ''
+  package: ../test/process
+  test: TestLostTransactionsAreReplayedOnceOrListed
+- name: resend_settles_no_withheld_copy
+  file: operator/replay/transaction_send.go
+  text: 'part.withheld.NeedsReview() &&'
+  replacement: 'false &&'
+  package: ../test/process
+  test: TestLostTransactionsAreReplayedOnceOrListed
