@@ -1,6 +1,7 @@
 package process
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -454,8 +455,11 @@ func TestInterruptedAndConcurrentReplaysApplyEachTransactionOnce(t *testing.T) {
 	}
 	s.approveLoss()
 	s.runTransaction("p", "RPUSH @events later; INCR @count")
+	// A replay commits the transactions in sequence, so the timeout that ends a hang includes a slow commit for each.
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout+scanCount*time.Second)
+	defer cancel()
 	newReplay := func() *exec.Cmd {
-		return exec.CommandContext(s.newContext(), os.Args[0], "quarantine", "replay", "--all", "--cluster", s.GetClusterFile())
+		return exec.CommandContext(ctx, os.Args[0], "quarantine", "replay", "--all", "--cluster", s.GetClusterFile())
 	}
 	interrupted := newReplay()
 	require.NoError(t, interrupted.Start())
