@@ -10,6 +10,9 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
+// maxDonationWait bounds the wait for one donation over a slow link.
+const maxDonationWait = 5 * time.Second
+
 // assemblyState brings a replica to the sealed position with the entries and tables of any other copies.
 type assemblyState struct {
 	target model.Position
@@ -18,6 +21,8 @@ type assemblyState struct {
 	// failureCount counts the consecutive donors that had nothing to give.
 	failureCount int
 	retryAt      time.Duration
+	// slowRetryInterval replaces component.RetryInterval once a donation has arrived after its request was repeated.
+	slowRetryInterval time.Duration
 	// complete is set once the replica durably holds target.
 	complete bool
 	// verifiedLSN locates the state that verifies the tail, or is 0. Completion waits for it.
@@ -27,6 +32,10 @@ type assemblyState struct {
 
 func (s *assemblyState) isAsking(donor model.NodeID) bool {
 	return !s.complete && len(s.donors) > 0 && s.donors[0] == donor
+}
+
+func (s *assemblyState) getRetryInterval() time.Duration {
+	return max(component.RetryInterval, s.slowRetryInterval)
 }
 
 func (r *Replica) restartAssembly() {
@@ -62,7 +71,7 @@ func (r *Replica) continueAssembly() {
 	if len(assembly.donors) == 0 {
 		assembly.donors = r.listDonors()
 	}
-	assembly.retryAt = r.env.Now() + component.RetryInterval
+	assembly.retryAt = r.env.Now() + assembly.getRetryInterval()
 	if !r.env.HasSpace() {
 		return
 	}
@@ -157,17 +166,45 @@ func (r *Replica) HandleEntryReply(from model.NodeID, reply *wire.EntryReply) {
 		r.compareHistory(reply)
 	}
 	assembly := r.assembly
-	if assembly == nil || reply.Epoch != r.grant.Since || !assembly.isAsking(from) {
+	if assembly == nil || assembly.complete || reply.Epoch != r.grant.Since {
+		return
+	}
+	isDuplicate := len(reply.Entries) > 0 && reply.Entries[len(reply.Entries)-1].Decree <= r.log.getIntactEnd()
+	if isDuplicate || !assembly.isAsking(from) {
+		r.handleLateDonation(from, reply, isDuplicate)
 		return
 	}
 	switch r.acceptDonation(from, reply) {
 	case donationUseless:
 		r.skipDonor()
 	case donationAppended:
-		assembly.failureCount = 0
-		r.postponeArchive()
-		r.continueAssembly()
+		r.continueAfterDonation()
 	}
+}
+
+// handleLateDonation takes the answer to a request that has been repeated. Its link is slow, so further repetitions would
+// queue duplicates ahead of the awaited donation.
+func (r *Replica) handleLateDonation(from model.NodeID, reply *wire.EntryReply, isDuplicate bool) {
+	assembly := r.assembly
+	if len(reply.Entries) == 0 {
+		return
+	}
+	isAppended := !isDuplicate && r.acceptDonation(from, reply) == donationAppended
+	if !isDuplicate && !isAppended {
+		return
+	}
+	assembly.slowRetryInterval = min(2*assembly.getRetryInterval(), maxDonationWait)
+	assembly.retryAt = r.env.Now() + assembly.slowRetryInterval
+	if isAppended {
+		assembly.donors = slices.Insert(slices.DeleteFunc(assembly.donors, func(donor model.NodeID) bool { return donor == from }), 0, from)
+		r.continueAfterDonation()
+	}
+}
+
+func (r *Replica) continueAfterDonation() {
+	r.assembly.failureCount = 0
+	r.postponeArchive()
+	r.continueAssembly()
 }
 
 // donationOutcome is what an assembler has done with a donation.

@@ -4,3 +4,9 @@
   replacement: ' {'
   package: testing/incident
   test: TestReadsDoNotHideABackupThatLacksEntries
+- name: duplicate_donation_slows_the_requests
+  file: node/replica/assembly.go
+  text: 'isDuplicate || !assembly.isAsking(from)'
+  replacement: '!assembly.isAsking(from)'
+  package: testing/incident
+  test: TestAssemblyOnASlowLinkRequestsFewDuplicates
