@@ -17,12 +17,17 @@ const (
 	lookupInterval = 5 * time.Minute
 )
 
-var errNoCredentials = errors.New("no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE")
+var errNoCredentials = errors.New("no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE; " +
+	"if the profile has a credential_process, that has failed")
 
 // lookUpCredentials reads the environment or the shared file, and never an instance metadata service. It cannot be canceled, and
 // lasts as long as the profile's credential_process.
 func lookUpCredentials() credentials.Value {
-	chain := credentials.Chain{Providers: []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}}
+	var profile credentials.Provider = &credentials.FileAWSCredentials{}
+	if command := findCredentialProcess(); command != "" {
+		profile = credentialProcess(command)
+	}
+	chain := credentials.Chain{Providers: []credentials.Provider{&credentials.EnvAWS{}, profile}}
 	value, _ := credentials.New(&chain).GetWithContext(nil) // A chain reports a failure as anonymous credentials.
 	return value
 }
@@ -43,11 +48,14 @@ type credentialCache struct {
 // waitForCredentials returns at once if the cached credentials are usable.
 func (c *credentialCache) waitForCredentials(ctx context.Context) (credentials.Value, error) {
 	if lookupDone := c.maybeStartLookup(); lookupDone != nil {
-		ctx, cancel := context.WithTimeout(ctx, credentialTimeout)
+		ctx, cancel := context.WithTimeout(ctx, c.getLookupTimeout())
 		defer cancel()
 		select {
 		case <-lookupDone:
 		case <-ctx.Done():
+			if value := c.getValue(); isUnexpired(value) {
+				return value, nil
+			}
 			return credentials.Value{}, fmt.Errorf("wait up to %v for the S3 credentials of the AWS profile or its credential_process: %w", credentialTimeout, ctx.Err())
 		}
 	}
@@ -56,6 +64,20 @@ func (c *credentialCache) waitForCredentials(ctx context.Context) (credentials.V
 		return value, errNoCredentials
 	}
 	return value, nil
+}
+
+func isUnexpired(value credentials.Value) bool {
+	return value.AccessKeyID != "" && (value.Expiration.IsZero() || time.Until(value.Expiration) > 0)
+}
+
+// getLookupTimeout lets a hung lookup delay the requests only once, while the last credentials can serve them.
+func (c *credentialCache) getLookupTimeout() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isUnexpired(c.value) {
+		return credentialTimeout - time.Since(c.lookupTime)
+	}
+	return credentialTimeout
 }
 
 // maybeStartLookup returns nil unless the caller must wait for the running lookup.
