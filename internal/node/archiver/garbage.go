@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -27,15 +28,28 @@ type sweepState struct {
 	// storeTime is a reading of the store's clock from before storeTimeSeenAt, or 0.
 	storeTime       int64
 	storeTimeSeenAt time.Duration
+	// previousOffset is the estimate by the preceding reading, less the monotonic clock. It is 0 without one.
+	previousOffset int64
 }
 
-// estimateStoreTime returns a lower bound that also advances while the store is full, and gives no new reading.
+// estimateStoreTime returns a lower bound that also advances while the store is full, and gives no new reading. It takes the lower of two
+// readings, since one may fall into a jump of the store's clock.
 func (s *sweepState) estimateStoreTime(now time.Duration) int64 {
-	return s.storeTime + int64(now-s.storeTimeSeenAt)/100*(100-model.MaxClockDriftPercent)
+	offset := s.getOffset()
+	return min(offset, cmp.Or(s.previousOffset, offset)) + subtractDrift(now)
 }
+
+func subtractDrift(elapsed time.Duration) int64 {
+	return int64(elapsed) / 100 * (100 - model.MaxClockDriftPercent)
+}
+
+func (s *sweepState) getOffset() int64 { return s.storeTime - subtractDrift(s.storeTimeSeenAt) }
 
 func (s *sweepState) setStoreTime(storeTime int64, now time.Duration) {
 	if storeTime != s.storeTime {
+		if s.storeTime != 0 {
+			s.previousOffset = s.getOffset()
+		}
 		s.storeTime, s.storeTimeSeenAt = storeTime, now
 	}
 }

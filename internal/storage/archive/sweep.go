@@ -19,7 +19,7 @@ type Sweep struct {
 	Records map[model.PartitionID]*model.Record
 	// Pause precedes the listing of each partition.
 	Pause func()
-	// StoreTime rises to the StoredAt of each listed batch.
+	// StoreTime is the StoredAt of the newest batch of the first node that has any. The highest may be from a jump of the store's clock.
 	StoreTime int64
 
 	coverages map[model.PartitionID]*coverage
@@ -85,8 +85,9 @@ func (a *Archive) SweepBatches(sweep *Sweep, node model.NodeID, minAge int64) er
 	if len(batches) == 0 {
 		return err
 	}
-	for _, batch := range batches {
-		sweep.StoreTime = max(sweep.StoreTime, batch.StoredAt)
+	sweep.StoreTime = cmp.Or(sweep.StoreTime, batches[len(batches)-1].StoredAt)
+	for index := len(batches) - 2; index >= 0; index-- { // No batch was stored after its successor, whatever the store's clock showed.
+		batches[index].StoredAt = min(batches[index].StoredAt, batches[index+1].StoredAt)
 	}
 	if sweep.coverages == nil {
 		sweep.coverages = map[model.PartitionID]*coverage{}

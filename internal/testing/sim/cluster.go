@@ -96,7 +96,7 @@ func NewCluster(options Options) *Cluster {
 		Coverage: make(map[string]int), options: options, runs: make(map[model.RunID]*nodeRun),
 		random: rand.New(rand.NewPCG(options.Seed, 0)), logger: slog.New(slog.DiscardHandler),
 	}
-	c.Store = &ObjectStore{MemoryStore: archive.NewMemoryStore(func() int64 { return wallClockOrigin + int64(c.now) })}
+	c.Store = &ObjectStore{MemoryStore: archive.NewMemoryStore(func() int64 { return wallClockOrigin + int64(c.now+c.Store.ClockError) })}
 	c.Store.monitor.damagedObjects = map[string][]byte{}
 	if options.Manual {
 		c.Config.Recovery = config.RecoveryManual

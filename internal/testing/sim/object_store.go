@@ -59,6 +59,8 @@ type ObjectStore struct {
 	*archive.MemoryStore
 	// Filter, if not nil, decides the fate of each request of a node, and the delay of that fate.
 	Filter func(StoreRequest) (StoreFate, time.Duration)
+	// ClockError is how far the store's clock is ahead.
+	ClockError time.Duration
 	// LocalStores replaces the store for the later runs of a node, as a missing mount does.
 	LocalStores map[*Node]archive.Store
 
