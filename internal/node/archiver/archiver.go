@@ -37,6 +37,10 @@ type Archiver struct {
 	// lineage is the node's. storedLeadership is the ballot base of the last leadership that the archive is known to have.
 	lineage          *model.Lineage
 	storedLeadership model.Ballot
+	// storedLineage is the lineage of that leadership, or nil. An audit last read its object at lineageCheckedAt, and in the sync checkedGeneration.
+	lineageCheckedAt  time.Duration
+	storedLineage     *model.Lineage
+	checkedGeneration uint64
 	// streams is sorted by partition.
 	streams     []*stream
 	byPartition map[model.PartitionID]*stream

@@ -10,6 +10,9 @@ import (
 
 const minAuditInterval, maxAuditInterval = 3 * time.Second, 10 * time.Minute
 
+// minLineageCheckInterval leaves the requests of a short retention to the partitions.
+const minLineageCheckInterval = time.Minute
+
 func (a *Archiver) getAuditInterval() time.Duration {
 	return min(max(a.getRetention()/4, minAuditInterval), maxAuditInterval)
 }
@@ -35,10 +38,19 @@ func (a *Archiver) startAudit(s *stream, finish func(error)) {
 		}
 		var audit *archive.Audit
 		uploaded := s.checkpoints.archived
+		var lineage *model.Lineage
+		if syncGeneration > a.checkedGeneration || a.env.Now() >= a.lineageCheckedAt+max(a.getAuditInterval(), minLineageCheckInterval) {
+			lineage = a.storedLineage
+		}
 		a.runRequests(func() (err error) {
-			audit, err = a.archive.AuditPartition(writer, record, through, uploaded)
-			return err
+			if audit, err = a.archive.AuditPartition(writer, record, through, uploaded); err != nil {
+				return err
+			}
+			return a.repairLineage(lineage)
 		}, func() {
+			if lineage != nil {
+				a.checkedGeneration, a.lineageCheckedAt = max(a.checkedGeneration, syncGeneration), a.env.Now()
+			}
 			if s.isCurrent() && s.startCount == startCount && a.applyAudit(s, audit, through) && s.sync.generation == syncGeneration {
 				s.sync.acceptCheckpoint(s.checkpoints.archived)
 				a.jobs.exemptAllRequests(a.store.requestCount.Load())

@@ -39,7 +39,9 @@ func (a *Archiver) startRecord(s *stream, finish func(error)) {
 		default:
 			return err
 		}
-	}, func() { s.record, s.conflictAt, a.storedLeadership = record, 0, lineage.Last.BallotBase }, finish)
+	}, func() {
+		s.record, s.conflictAt, a.storedLeadership, a.storedLineage = record, 0, lineage.Last.BallotBase, &lineage
+	}, finish)
 }
 
 // maybePutForkMarker runs on a worker. A server that is only outdated stores no marker, which would discard a complete archive.
@@ -66,4 +68,14 @@ func (a *Archiver) noteConflict(s *stream, err error) {
 func (a *Archiver) isForkProven(s *stream) bool {
 	maxLease := max(a.getSettings().Lease, a.env.Identity.Definition.FormerLease)
 	return s.conflictAt != 0 && a.env.Now() > s.conflictAt+maxLease && a.env.HasLease()
+}
+
+// repairLineage runs on a worker. It stores lineage again, unless that is nil, or the archive has it intact or follows another branch.
+func (a *Archiver) repairLineage(lineage *model.Lineage) error {
+	if lineage == nil || lineage.IsEmpty() {
+		return nil
+	} else if err := a.archive.PutLineage(*lineage); !errors.Is(err, archive.ErrHigherBallot) {
+		return err
+	}
+	return nil
 }

@@ -45,6 +45,8 @@ func (s *Source) Verify(removesDamaged bool) (*Verification, error) {
 		return s.archive.VerifyBatches(model.NodeID(index-s.PartitionCount), &found)
 	}); err != nil {
 		return nil, err
+	} else if err := s.archive.VerifyLineages(&found); err != nil {
+		return nil, err
 	}
 	slices.SortFunc(found.Problems, func(a, b archive.Problem) int { return cmp.Compare(a.Name, b.Name) })
 	result := &Verification{ObjectsChecked: found.ObjectCount, BytesChecked: found.ByteCount, Problems: []Problem{}}

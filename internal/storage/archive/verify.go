@@ -147,3 +147,29 @@ func (a *Archive) RemoveDamagedObjects(names []string) error {
 	}
 	return a.deleteObjects(names)
 }
+
+// VerifyLineages checks the digest of every lineage, and that there is one if a record needs it.
+func (a *Archive) VerifyLineages(result *Verification) error {
+	first, err := a.readListing(0, nil) // A lineage is stored before the records that need it.
+	if ignoreDamage(err) != nil {
+		return err
+	}
+	needsLineage := err == nil && first.record != nil && !first.record.Revision.Epoch.IsZero()
+	objects, err := a.listLineages()
+	if err != nil {
+		return err
+	}
+	var checks []objectCheck
+	for _, object := range objects {
+		checks = append(checks, objectCheck{object.Object, []string{object.Name}, func() error {
+			return readEnvelope(a.store, object.Name, object.Size, &model.Lineage{})
+		}})
+	}
+	if directory := a.getLineageDirectory(); needsLineage && len(objects) == 0 {
+		result.mutex.Lock()
+		defer result.mutex.Unlock()
+		result.Problems = append(result.Problems, Problem{Name: directory, Err: wrapError("read the lineage in", directory, ErrNotFound)})
+		return nil
+	}
+	return a.runChecks(a.getLineageDirectory(), checks, result)
+}

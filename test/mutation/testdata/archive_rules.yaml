@@ -4,3 +4,9 @@
   replacement: 'batches[index].StoredAt'
   package: testing/incident
   test: TestJumpOfTheStoresClockStopsNoSweepAndExpiresNothing
+- name: sync_replaces_the_lineage
+  file: node/archiver/audit.go
+  text: 'syncGeneration > a.checkedGeneration'
+  replacement: 'false'
+  package: testing/incident
+  test: TestVerifyFindsADamagedLineageAndASyncReplacesIt
