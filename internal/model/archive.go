@@ -135,6 +135,8 @@ type RestoreSource struct {
 	Time int64
 	// SkippedTerms lists the terms that rebuilds of the metadata have skipped before LineageVersion. Another restore may have used them.
 	SkippedTerms []TermRange `json:"-"`
+	// TracksOwnWrites is set if every checkpoint since the restore has Manifest.OwnWriteFence. It needs OwnWritesVersion.
+	TracksOwnWrites bool `json:"-"`
 }
 
 // TermRange is the terms from First to Last, both included.

@@ -66,6 +66,8 @@ type Evidence struct {
 	Tables *TableVerification
 	// Awaited lists, in order, the running nodes that keep a server from deleting LostBlocks. It needs AwaitedCopyVersion.
 	Awaited []AwaitedCopy
+	// HasOnlyRestoredWrites is set if the entries since a restore are known to install checkpoints only. It needs OwnWritesVersion.
+	HasOnlyRestoredWrites bool
 }
 
 // AwaitedCopy is a node that has not shown that it lacks the keys of a lost block, or a server that has failed to store them.

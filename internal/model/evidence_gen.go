@@ -66,8 +66,8 @@ func (z AwaitedCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Evidence) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o, err = z.Member.MarshalMsg(o)
@@ -132,6 +132,7 @@ func (z *Evidence) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, uint32(z.Awaited[za0004].Node))
 		o = msgp.AppendString(o, z.Awaited[za0004].Cause)
 	}
+	o = msgp.AppendBool(o, z.HasOnlyRestoredWrites)
 	return
 }
 
@@ -431,6 +432,14 @@ func (z *Evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasOnlyRestoredWrites, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasOnlyRestoredWrites")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -467,6 +476,7 @@ func (z *Evidence) Msgsize() (s int) {
 	for za0004 := range z.Awaited {
 		s += 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Awaited[za0004].Cause)
 	}
+	s += msgp.BoolSize
 	return
 }
 

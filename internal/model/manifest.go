@@ -80,6 +80,8 @@ type Manifest struct {
 	KeptDeleteSize int64
 	// HasElements is set once a table has had an element of a collection, or an outcome. It needs TransactionVersion.
 	HasElements bool
+	// OwnWriteFence is the RestoreSource.Fence of the last cluster that has added a write to restored data, or 0. It needs OwnWritesVersion.
+	OwnWriteFence Ballot
 }
 
 // IsEmpty reports whether every key reads as absent.

@@ -302,8 +302,8 @@ func (z *LostBlock) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Position.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Position")
@@ -356,6 +356,7 @@ func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.KeptDeleteSize)
 	o = msgp.AppendBool(o, z.HasElements)
+	o = msgp.AppendUint64(o, uint64(z.OwnWriteFence))
 	return
 }
 
@@ -531,6 +532,18 @@ func (z *Manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OwnWriteFence")
+				return
+			}
+			z.OwnWriteFence = Ballot(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -566,7 +579,7 @@ func (z *Manifest) Msgsize() (s int) {
 	for za0004 := range z.LostEntries {
 		s += z.LostEntries[za0004].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.BoolSize
+	s += msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

@@ -44,11 +44,15 @@ func NewArchiveRestorer(
 }
 
 // RestoreArchive is `salvor restore`. It seals each partition of an empty cluster at a position of another cluster's archive,
-// from which the partition is then assembled like any other. Repeating a request changes nothing.
+// from which the partition is then assembled like any other. Repeating a request changes nothing, and fails after a write.
 func (a *ArchiveRestorer) RestoreArchive(request *api.RestoreRequest, done func(error)) {
 	if stored := a.State.Definition.RestoreSource; stored != nil {
 		if stored.URL == request.Source.URL && stored.Cluster == request.Source.Cluster && stored.Time == request.Source.Time {
-			done(a.checkRestoredPositions(request))
+			if err := a.checkRestoredPositions(request); err != nil {
+				done(err)
+			} else {
+				a.checkCopiesUnwritten(done)
+			}
 			return
 		} else if err := a.checkRedirection(request); err != nil {
 			done(err)
@@ -185,11 +189,7 @@ func (a *ArchiveRestorer) checkCopiesEmpty(ballotLead model.Ballot, done func(er
 	}, operation.TaskTimeout, func(_ model.NodeID, message wire.Message) {
 		if reply, isEvidence := message.(*wire.FenceReply); isEvidence {
 			for _, evidence := range reply.Evidence {
-				end := evidence.Checkpoint.Decree
-				for _, span := range evidence.Spans {
-					end = max(end, span.Last.Decree)
-				}
-				if end > a.getRestoredPosition(evidence.Partition).Decree {
+				if getLastDecree(&evidence) > a.getRestoredPosition(evidence.Partition).Decree {
 					refusal = fmt.Errorf("partition %d has had writes, so nothing was changed; a restore needs a new cluster", evidence.Partition)
 				}
 			}
@@ -210,6 +210,7 @@ func (a *ArchiveRestorer) proposeRestore(request *api.RestoreRequest, archived [
 	}
 	// A receipt must identify its cluster. The random gap separates the ballots from those of the source and of another restore.
 	definition, source := *a.definitions.GetNewest(), request.Source
+	source.TracksOwnWrites = definition.HasVersion(model.OwnWritesVersion)
 	definition.KeyHash, definition.AwaitsRestore = request.KeyHash, false
 	source.Fence, definition.RestoreSource = model.GetNextBallotBase(start.HeardBallot, a.Stamp), &source
 	a.proposals.Next.Start, a.proposals.Next.Time = start, max(a.proposals.Next.Time, request.ClusterTime)

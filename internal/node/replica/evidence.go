@@ -42,6 +42,8 @@ func (r *Replica) GetEvidence(epoch model.Epoch, member model.Member) model.Evid
 		AcceptedBlockCount: len(log.manifest.AcceptedBlocks),
 		Run:                r.env.Identity.Run,
 		CanSkipDamage:      len(log.damaged) > 0,
+
+		HasOnlyRestoredWrites: r.hasOnlyRestoredWrites(),
 	}
 	for index := range count {
 		entry := &log.entries[index]

@@ -118,7 +118,7 @@ func (r *Replica) FindFullMember() string {
 func (r *Replica) newBuildRequest(base *model.Manifest, through model.Decree, fileID model.FileID) engine.BuildRequest {
 	count := r.log.countThrough(through)
 	request := engine.BuildRequest{
-		Base: r.addLostEntries(base), Entries: r.log.entries[:count], ID: fileID,
+		Base: r.markOwnWrites(r.addLostEntries(base), count), Entries: r.log.entries[:count], ID: fileID,
 		Position: r.log.getPrefixPosition(count), Time: r.log.manifest.Time, Receipts: receipts.BuildTable(owner{r}, count, r.env.Now(), r.env.MemoryShare),
 		ClusterTime: r.env.CommittedTime, KeepsDeletes: r.hasRecentApproval(),
 	}

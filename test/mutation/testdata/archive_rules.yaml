@@ -10,3 +10,15 @@
   replacement: 'false'
   package: testing/incident
   test: TestVerifyFindsADamagedLineageAndASyncReplacesIt
+- name: repeated_restore_fails_after_a_write
+  file: meta/restore/archive.go
+  text: 'a.checkCopiesUnwritten(done)'
+  replacement: 'done(nil)'
+  package: testing/incident
+  test: TestRepeatedRestoreFailsOnlyAfterAWrite
+- name: checkpoint_remembers_a_write_after_a_restore
+  file: node/replica/own_writes.go
+  text: 'marked.OwnWriteFence = source.Fence'
+  replacement: 'marked.OwnWriteFence = 0'
+  package: testing/incident
+  test: TestRepeatedRestoreFailsOnlyAfterAWrite
