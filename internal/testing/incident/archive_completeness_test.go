@@ -81,7 +81,7 @@ func TestRepeatedRestoreRefusesOtherPositions(t *testing.T) {
 		target.writeKey()
 		target.getServer().Kill()
 		target.Run(observationPeriod)
-		require.NoError(s.t, target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)))
+		require.ErrorContains(s.t, target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)), "has had writes")
 
 		s.writeKey()
 		require.NoError(s.t, s.SyncArchive())

@@ -104,8 +104,9 @@ func TestExpiredKeyStaysHiddenWhenTheLaterClockFallsSilent(t *testing.T) {
 	})
 }
 
+// Before model.ClockJumpVersion, the cluster time follows two such votes.
 func TestSilentMemberDoesNotVoteWithItsFormerClock(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
+	runInBothVersions(t, func(s *scenario) {
 		s.configureMembers("member0:1")
 		s.SetFollowerClocks(sim.FollowerClock{}, sim.FollowerClock{Error: year})
 		_, live := s.restartWithOneRack(0)

@@ -124,3 +124,14 @@ func TestRestoreBeforeAJumpAheadKeepsTheKeysThatTheJumpHasExpired(t *testing.T) 
 		}
 	})
 }
+
+func TestBatchUnderClocksThatWereAheadCompletesNoLaterTime(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureArchive}, func(s *scenario) {
+		s.restartWithShiftedClocks(year)
+		s.restartWithShiftedClocks(-year)
+		s.Run(observationPeriod)
+		_, gaps, err := s.openArchive().PlanRestore(s.GetTrueWallTime() + int64(time.Hour))
+		require.NoError(s.t, err)
+		require.Len(s.t, gaps, 1)
+	})
+}

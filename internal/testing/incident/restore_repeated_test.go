@@ -22,6 +22,8 @@ func TestRepeatedRestoreFailsOnlyAfterAWrite(t *testing.T) {
 		target := s.restoreToTime(archive.Latest)
 		target.flushAllEntries()
 		require.Greater(s.t, target.getServer().GetReplica(0).GetLastDecree(), request.Partitions[0].Position.Decree, "a flush takes a decree")
+		target.getServer().Kill()
+		target.Run(observationPeriod)
 		require.NoError(s.t, target.RestoreArchive(s.Cluster, request))
 
 		require.True(s.t, target.RouteRequest(wire.OperationDelete, writes[0].Key).IsOK())
@@ -45,7 +47,11 @@ func TestUnfinishedRestoreMovesAfterAFlushOfAFinishedPartition(t *testing.T) {
 		target.setStoreFate(sim.StoreFails, 0, func(request sim.StoreRequest) bool { return strings.Contains(request.Name, "/partitions/0") })
 		require.NoError(s.t, target.RestoreArchive(s.Cluster, s.planRestore(s.getArchivedTime(first))))
 		target.waitUntil("the other partition is restored", func() bool { return target.GetPartitionState(1) == wire.StateHealthy })
-		target.Nodes[target.GetRecord(1).FindServer().Node].GetReplica(1).RequestCheckpoint()
+		primary := target.Nodes[target.GetRecord(1).FindServer().Node].GetReplica(1)
+		target.waitUntil("a flush takes a decree", func() bool {
+			primary.RequestCheckpoint()
+			return primary.GetCommitted().Decree > first.Response.Decree
+		})
 		target.Run(observationPeriod)
 		err := target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest))
 		knownbug.ExpectSymptom(s.t, 2603, err != nil && strings.Contains(err.Error(), "has had writes"), "a flush counts as a client's write")

@@ -15,7 +15,7 @@
   text: 'stated.time <= last.time+clockTolerance'
   replacement: 'true'
   package: testing/incident
-  test: TestRestoreToATimeIsExactOrRefusedAfterJumpsOfTheClocks
+  test: TestBatchUnderClocksThatWereAheadCompletesNoLaterTime
 - name: restore_asks_about_a_future_cluster_time
   file: operator/archives/clocks.go
   text: 'c.Present != 0 &&'
