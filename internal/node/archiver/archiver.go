@@ -41,6 +41,8 @@ type Archiver struct {
 	lineageCheckedAt  time.Duration
 	storedLineage     *model.Lineage
 	checkedGeneration uint64
+	// isBranchChecked is set once Archive.CheckBranch has passed.
+	isBranchChecked bool
 	// streams is sorted by partition.
 	streams     []*stream
 	byPartition map[model.PartitionID]*stream
@@ -54,6 +56,7 @@ type Archiver struct {
 	jobs      jobState
 	sweeps    sweepState
 	jumps     jumpState
+	seals     sealUploads
 	sync      syncState
 	tablePool transfer.WorkerPool
 }
@@ -93,6 +96,7 @@ func (a *Archiver) Tick(replicas []*replica.Replica, clusterTime model.ClusterTi
 	a.trimFormerStreams()
 	a.maybeStartBatch()
 	a.maybeUploadUnclaimedItem()
+	a.uploadApprovedSeals(replicas)
 	a.releasePinsIfSpaceIsLow()
 	a.startJobs()
 }

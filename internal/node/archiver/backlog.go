@@ -100,7 +100,11 @@ func (a *Archiver) maybeUploadUnclaimedItem() {
 		return
 	}
 	a.isUploadingUnclaimedItem = true
+	checkBranch := a.newBranchCheck()
 	a.runRequests(func() error {
+		if err := checkBranch(); err != nil {
+			return err
+		}
 		var encoder archive.ChunkEncoder
 		var chunks []archive.Chunk
 		for after, entries := item.After, item.Entries; len(entries) > 0; after = chunks[len(chunks)-1].Last {

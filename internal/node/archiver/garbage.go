@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -65,7 +66,8 @@ func (a *Archiver) isCollectionDue(s *stream) bool {
 	if !s.hasCollected {
 		interval = min(interval, time.Hour)
 	}
-	return a.env.Now() >= s.collectedAt+interval && s.conflictAt == 0 && a.sweeps.storeTime != 0 && a.env.HasLease()
+	isClone := errors.Is(s.failures[jobRecord].err, archive.ErrCloned) // Its record would make the original's objects garbage.
+	return a.env.Now() >= s.collectedAt+interval && !isClone && s.conflictAt == 0 && a.sweeps.storeTime != 0 && a.env.HasLease()
 }
 
 func (a *Archiver) startCollection(s *stream, finish func(error)) {
@@ -96,7 +98,11 @@ func (a *Archiver) maybeStartSweep() bool {
 	}
 	state.pause = time.Duration(len(a.streams)+len(others)) * time.Second
 	own, minAge := a.env.Node, int64(a.getAuditInterval()/2)
+	checkBranch := a.newBranchCheck()
 	a.runRequests(func() error {
+		if err := checkBranch(); err != nil {
+			return err
+		}
 		err := a.archive.SweepBatches(sweep, own, minAge)
 		for index := 0; err == nil && index < len(others); index++ {
 			if others[index] != own {
@@ -104,7 +110,10 @@ func (a *Archiver) maybeStartSweep() bool {
 			}
 		}
 		return err
-	}, func() { state.setStoreTime(sweep.StoreTime, a.env.Now()) }, func(err error) {
+	}, func() {
+		state.setStoreTime(sweep.StoreTime, a.env.Now())
+		a.isBranchChecked = true
+	}, func(err error) {
 		state.isRunning = false
 		state.failure.setResult(err, a.env.Now())
 	})

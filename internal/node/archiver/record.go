@@ -21,8 +21,12 @@ func (a *Archiver) startRecord(s *stream, finish func(error)) {
 	}
 	committed, definition := s.replica.GetCommitted(), a.env.Identity.Definition
 	hasWriteAfterConflict := committed.Ballot == writer.Ballot && committed.Decree > s.conflictDecree
+	checkBranch, mustCheckSeals := a.newBranchCheck(), !s.hasCheckedSeals
 	a.runRequests(func() (err error) {
-		if mustCheckBallot {
+		if err = checkBranch(); err == nil && mustCheckSeals {
+			err = a.archive.CheckSeals(record)
+		}
+		if err == nil && mustCheckBallot {
 			err = a.archive.CheckBallot(record.Partition, writer.Ballot)
 		}
 		if err == nil && !isLineageStored && definition.RestoreSource != nil {
@@ -41,6 +45,7 @@ func (a *Archiver) startRecord(s *stream, finish func(error)) {
 		}
 	}, func() {
 		s.record, s.conflictAt, a.storedLeadership, a.storedLineage = record, 0, lineage.Last.BallotBase, &lineage
+		s.hasCheckedSeals, a.isBranchChecked = true, true
 	}, finish)
 }
 
@@ -78,4 +83,13 @@ func (a *Archiver) repairLineage(lineage *model.Lineage) error {
 		return err
 	}
 	return nil
+}
+
+// newBranchCheck returns the requests that precede the run's first record, segment and deletion.
+func (a *Archiver) newBranchCheck() func() error {
+	if a.isBranchChecked {
+		return func() error { return nil }
+	}
+	node, lineage := a.env.Node, *a.lineage
+	return func() error { return a.archive.CheckBranch(node, &lineage) }
 }

@@ -27,6 +27,8 @@ type stream struct {
 	// record is the one that the archive has, or nil. No segment or checkpoint precedes it.
 	record *model.Record
 	base   baseState
+	// hasCheckedSeals is set once Archive.CheckSeals has passed.
+	hasCheckedSeals bool
 	// conflictAt is when a listing first showed a higher ballot or a fork marker, or 0.
 	conflictAt time.Duration
 	// conflictDecree is the committed decree at conflictAt.

@@ -42,6 +42,8 @@ type statedEnd struct {
 	time   int64
 	// validDecree is the part of decree that no seal has made void. A later entry may have a decree above it.
 	validDecree model.Decree
+	// timeOrder tells which statement has the last time.
+	timeOrder uploadOrder
 }
 
 // readFollowingBatches adds to unusedChunks the batches that may continue from the decree end to the next segment. A new
@@ -157,8 +159,10 @@ func (b *historyBuilder) applyCursor(header *LogHeader, batch batchKey) {
 		return
 	}
 	order, time := b.getUploadOrder(batch, 0), header.getTime()
-	if order.isAfter(b.lastServedOrder) && (!b.lastServedOrder.isAfter(order) || compareBatchTimes(time, b.lastServed) > 0) {
-		b.lastServed, b.lastServedOrder = time, order
+	// For its time, the first batch of a role counts as that role's. If it has started under an earlier one, that time is only too low.
+	timeOrder := b.getUploadOrder(batchKey{Run: batch.Run, Sequence: batch.Sequence + 1}, 0)
+	if timeOrder.isAfter(b.lastServedOrder) && (!b.lastServedOrder.isAfter(timeOrder) || compareBatchTimes(time, b.lastServed) > 0) {
+		b.lastServed, b.lastServedOrder = time, timeOrder
 	}
 	if index >= len(header.Cursors) {
 		return
@@ -167,7 +171,7 @@ func (b *historyBuilder) applyCursor(header *LogHeader, batch batchKey) {
 	bound, _ := b.record.GetDecreeBound(cursor.Ballot)
 	b.cursorDecree = max(b.cursorDecree, min(cursor.Decree, bound))
 	if header.CompleteAt != 0 {
-		b.statedEnds = append(b.statedEnds, statedEnd{order, cursor.Decree, header.CompleteAt, min(cursor.Decree, bound)})
+		b.statedEnds = append(b.statedEnds, statedEnd{order, cursor.Decree, header.CompleteAt, min(cursor.Decree, bound), timeOrder})
 	}
 }
 

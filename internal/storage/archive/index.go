@@ -70,7 +70,7 @@ func (x *Index) HasMissingEnd() bool {
 func (x *Index) GetCompleteTime() int64 {
 	var last statedEnd
 	for _, stated := range x.current.Load().statedEnds {
-		if stated.isAfter(last.uploadOrder) && (!last.isAfter(stated.uploadOrder) || stated.time > last.time) {
+		if stated.timeOrder.isAfter(last.timeOrder) && (!last.timeOrder.isAfter(stated.timeOrder) || stated.time > last.time) {
 			last = stated
 		}
 	}

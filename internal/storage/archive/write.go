@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
@@ -90,4 +91,12 @@ func (a *Archive) PutMissingChunks(chunks []Chunk, cutoff int64) error {
 		}
 	}
 	return a.PutSegments(Writer{Ballot: last.Last.Ballot}, 0, missing)
+}
+
+// LacksSeal reports whether the archive has records of the partition of the sealed record, and all precede its ballot.
+func (a *Archive) LacksSeal(record *model.Record) (bool, error) {
+	objects, err := listObjects(a.store, a.getPartitionDirectory(record.Partition))
+	stored := selectObjects[recordKey](objects)
+	return err == nil && len(stored) > 0 && !hasForkMarker(objects) &&
+		!slices.ContainsFunc(stored, func(other keyedObject[recordKey]) bool { return other.key.Ballot >= record.Ballot }), err
 }

@@ -22,3 +22,27 @@
   replacement: 'marked.OwnWriteFence = 0'
   package: testing/incident
   test: TestRepeatedRestoreFailsOnlyAfterAWrite
+- name: clone_notices_another_leader
+  file: storage/archive/clones.go
+  text: '&& !other.Contains(start)'
+  replacement: '&& !other.Contains(start) && false'
+  package: testing/incident
+  test: TestCloneDoesNotTakeOverTheArchive
+- name: clone_notices_a_later_metadata_entry
+  file: storage/archive/clones.go
+  text: 'end.revision.Index > ended.LastIndex'
+  replacement: 'false'
+  package: testing/incident
+  test: TestCloneDoesNotTakeOverTheArchive
+- name: clone_voids_no_archived_entry
+  file: storage/archive/clones.go
+  text: 'record.IsVoid(end) &&'
+  replacement: 'false &&'
+  package: testing/incident
+  test: TestCloneDoesNotTakeOverTheArchive
+- name: approved_seal_needs_no_server
+  file: node/archiver/archiver.go
+  text: 'a.uploadApprovedSeals(replicas)'
+  replacement: ''
+  package: testing/incident
+  test: TestApprovalReachesTheArchiveBeforeThePartitionHasAServer
