@@ -40,7 +40,9 @@ func (a *Archive) CheckBranch(node model.NodeID, lineage *model.Lineage) error {
 	ends, err := a.readRunEnds(batches)
 	for _, end := range ends {
 		// A leadership that lineage lacks proves nothing: the batch may be of a refused copy.
-		if slices.ContainsFunc(lineage.Earlier, func(ended model.Leadership) bool {
+		// A restore starts a leadership with the stamp of the preceding one.
+		isOwn := lineage.Contains(end.revision) || end.revision.HasSameLeadership(lineage.GetEnd())
+		if !isOwn && slices.ContainsFunc(lineage.Earlier, func(ended model.Leadership) bool {
 			return ended.Epoch == lineage.GetEpoch() && end.revision.HasSameLeadership(ended.GetLastRevision()) && end.revision.Index > ended.LastIndex
 		}) {
 			return fmt.Errorf("the archive has a later metadata entry of an earlier leader: %w", ErrCloned)
@@ -54,6 +56,9 @@ func (a *Archive) CheckSeals(record *model.Record) error {
 	index, err := a.ReadIndex(record.Partition, nil)
 	if err != nil || index.GetRecord() == nil || index.GetRecord().Ballot >= record.Ballot {
 		return ignoreDamage(err)
+	}
+	if index.GetRecord().Revision.Epoch.IsAfter(record.Revision.Epoch) {
+		return nil // PutLineage refuses the members that a rebuild has replaced.
 	}
 	end := index.GetEnd().Position
 	isApproved := slices.ContainsFunc(record.Seals, func(seal model.Seal) bool { return seal.Approved && seal.Fence > end.Ballot })
