@@ -66,10 +66,21 @@ type RestoreRequest struct {
 	ClusterTime model.ClusterTime   `json:"cluster_time"`
 	// KeyHash is the archive's, which the cluster adopts.
 	KeyHash model.KeyHash `json:"key_hash,omitempty"`
+	// ClusterVersion is what the archive needs, or 0.
+	ClusterVersion model.ClusterVersion `json:"cluster_version,omitempty"`
 	// Partitions is indexed by partition.
 	Partitions []RestoredPartition `json:"partitions"`
 	// CompleteUntil is the time up to which Partitions have every acknowledged write, or nil. It is not sent.
 	CompleteUntil *time.Time `json:"-"`
+}
+
+// CheckVersion returns an error unless a cluster of the given version may store the formats of the archive.
+func (r *RestoreRequest) CheckVersion(version model.ClusterVersion) error {
+	if version < r.ClusterVersion {
+		return fmt.Errorf("nothing was restored: the archive is of cluster version %d, and the cluster has version %d; "+
+			"run this program on every process, and then `salvor upgrade finalize`", r.ClusterVersion, version)
+	}
+	return nil
 }
 
 // RestoredPartition is the position to restore, and the archived record that clips the history before it.

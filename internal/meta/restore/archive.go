@@ -131,6 +131,8 @@ func (a *ArchiveRestorer) decodeRestoredRecords(request *api.RestoreRequest) ([]
 		return nil, err
 	} else if !a.GetDefinition().HasVersion(model.LineageVersion) {
 		return nil, fmt.Errorf("a restore needs cluster version %d; run `salvor upgrade finalize` first", model.LineageVersion)
+	} else if err := request.CheckVersion(a.GetDefinition().Version); err != nil {
+		return nil, err
 	} else if len(request.Partitions) != a.partitions.GetCount() {
 		return nil, fmt.Errorf("the archive has %d partitions, and the cluster has %d", len(request.Partitions), a.partitions.GetCount())
 	}

@@ -34,7 +34,8 @@ type batchState struct {
 	isEnded bool
 	// formerStreams holds the last ended stream of each partition that has a backlog.
 	formerStreams map[model.PartitionID]*stream
-	// announcedNodeCount is that of the last descriptor.
+	// announcedNodeCount and announcedVersion are those of the last descriptor.
+	announcedVersion               model.ClusterVersion
 	announcedNodeCount             int
 	clusterTime, storedClusterTime model.ClusterTime
 	revision                       model.Revision
@@ -156,7 +157,8 @@ func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
 	var err error
 	a.env.Go(func() {
 		chunks, err = a.encodeParts(parts), updateMarkers()
-		if err == nil && (started.announcedNodeCount != len(definition.NodeNames) || generation != started.storedGeneration) {
+		if err == nil && (started.announcedNodeCount != len(definition.NodeNames) || started.announcedVersion != definition.Version ||
+			generation != started.storedGeneration) {
 			err = a.archive.PutDescriptor(definition)
 		}
 		if err == nil {
@@ -168,7 +170,7 @@ func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
 			return
 		}
 		state.announcedNodeCount, state.storedClusterTime = len(definition.NodeNames), started.clusterTime
-		state.storedGeneration = generation
+		state.storedGeneration, state.announcedVersion = generation, definition.Version
 		acceptMarkers()
 		for _, s := range served {
 			s.listedGeneration, s.isListed = generation, true

@@ -23,7 +23,7 @@ func (s *Source) PlanRestore(maxTime int64) (*api.RestoreRequest, []Gap, error) 
 func (s *Source) PlanRestoreWithClocks(maxTime int64, clocks Clocks) (*api.RestoreRequest, []Gap, error) {
 	request := &api.RestoreRequest{
 		Source: model.RestoreSource{URL: s.URL, Cluster: s.Cluster, Time: maxTime}, Partitions: make([]api.RestoredPartition, s.PartitionCount),
-		KeyHash: s.KeyHash,
+		KeyHash: s.KeyHash, ClusterVersion: s.ClusterVersion,
 	}
 	gaps, completeTimes := make([][]Gap, s.PartitionCount), make([]int64, s.PartitionCount)
 	lastUploads, err := s.archive.ReadLastUploads(s.NodeCount)

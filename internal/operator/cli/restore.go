@@ -65,6 +65,11 @@ archive's key hash. Its nodes read the store themselves, and go on after --wait.
 		if _, err := o.client.BootstrapWithOptions(o.Context(), api.BootstrapOptions{AwaitsRestore: true}); err != nil {
 			return err
 		}
+		if status, err := o.client.GetStatus(o.Context()); err != nil {
+			return err
+		} else if err := request.CheckVersion(status.ClusterVersion); err != nil { // A leader of an earlier release does not check it.
+			return err
+		}
 		if err := o.client.Restore(o.Context(), request); err != nil {
 			return err
 		}

@@ -12,9 +12,9 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
-// A descriptor's name is VERSION_[restored_][slot_]PARTITIONS_NODES_CLUSTER. A program from before model.KeyHashVersion skips
-// one with an optional part, so it never restores keys under the wrong hash.
-const restoredPrefix, slotPrefix = "restored_", "slot_"
+// A descriptor's name is VERSION_[v5_|[restored_][slot_]]PARTITIONS_NODES_CLUSTER. A program from before model.KeyHashVersion skips
+// one with an optional part, so it never restores keys under the wrong hash. Each such part implies that cluster version.
+const restoredPrefix, slotPrefix, versionPrefix = "restored_", "slot_", "v5_"
 
 // Descriptor announces that a store holds the archive of a cluster. It is stored as a name, so damage cannot hide it.
 type Descriptor struct {
@@ -23,6 +23,8 @@ type Descriptor struct {
 	// NodeCount is above the ID of every node that has uploaded a batch.
 	PartitionCount, NodeCount int
 	KeyHash                   model.KeyHash
+	// ClusterVersion is what a cluster needs to restore the archive, or 0 if any version can.
+	ClusterVersion model.ClusterVersion
 	// isRestored tells that a restore has set KeyHash, which overrides that of the cluster's earlier descriptors.
 	isRestored bool
 }
@@ -35,15 +37,22 @@ func (a *Archive) PutDescriptor(definition *model.Definition) error {
 	}
 	if definition.RestoreSource != nil && definition.HasVersion(model.KeyHashVersion) {
 		fields = restoredPrefix + fields
+	} else if definition.KeyHash != model.KeyHashSlot && definition.HasVersion(model.KeyHashVersion) {
+		fields = versionPrefix + fields
 	}
 	return a.putObject(fmt.Sprintf("%s/%d_%s", descriptorDirectory, FormatVersion, fields), encodeEnvelope(&LogHeader{}))
 }
 
 // parseDescriptor parses the part of a name after the version.
 func parseDescriptor(fields string) (found Descriptor, isValid bool) {
+	length := len(fields)
+	fields = strings.TrimPrefix(fields, versionPrefix)
 	fields, found.isRestored = strings.CutPrefix(fields, restoredPrefix)
 	if rest, hasSlotHash := strings.CutPrefix(fields, slotPrefix); hasSlotHash {
 		fields, found.KeyHash = rest, model.KeyHashSlot
+	}
+	if len(fields) < length {
+		found.ClusterVersion = model.KeyHashVersion
 	}
 	_, err := fmt.Sscanf(fields, "%d_%d_%s", &found.PartitionCount, &found.NodeCount, &found.Cluster)
 	return found, err == nil
@@ -67,6 +76,7 @@ func ListClusters(store Store) (descriptors []Descriptor, err error) {
 			continue
 		}
 		known := &descriptors[index]
+		known.ClusterVersion = max(known.ClusterVersion, found.ClusterVersion)
 		if known.NodeCount = max(known.NodeCount, found.NodeCount); found.isRestored {
 			known.KeyHash = found.KeyHash
 		}

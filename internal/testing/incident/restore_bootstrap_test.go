@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -79,4 +80,20 @@ func TestBootstrapRefusesAClusterThatTheArchiveMayHave(t *testing.T) {
 		require.ErrorContains(s.t, err, "salvor restore")
 		require.Nil(s.t, s.GetState().Definition)
 	})
+}
+
+func TestRestoreNeedsTheVersionOfTheArchive(t *testing.T) {
+	variants := map[string]model.KeyHash{"crc32": model.KeyHashCRC32, "slot": model.KeyHashSlot}
+	for name, keyHash := range variants {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, sim.Options{KeyHash: keyHash, Configure: configureArchive}, func(s *scenario) {
+				require.NoError(s.t, s.SyncArchive())
+				target := &scenario{Cluster: sim.NewCluster(sim.Options{Seed: s.seed + 1000, Version: model.KeyHashVersion - 1}), t: s.t, seed: s.seed}
+				defer target.Close()
+				target.waitUntilHealthy()
+				require.ErrorContains(s.t, target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)), "upgrade finalize")
+				require.Nil(s.t, target.GetState().Definition.RestoreSource)
+			})
+		})
+	}
 }

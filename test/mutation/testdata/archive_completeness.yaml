@@ -6,8 +6,8 @@
   test: TestFailoverHidesNoArchivedBatch
 - name: repeated_restore_compares_positions
   file: meta/restore/archive.go
-  text: 'done(a.checkRestoredPositions(request))'
-  replacement: 'done(nil)'
+  text: 'a.checkRestoredPositions(request); err != nil'
+  replacement: 'a.checkRestoredPositions(request); false'
   package: testing/incident
   test: TestRepeatedRestoreRefusesOtherPositions
 - name: restore_source_donates_blocks

@@ -16,3 +16,9 @@
   replacement: 'true'
   package: testing/incident
   test: TestBootstrapRefusesAClusterThatTheArchiveMayHave
+- name: restore_needs_the_version_of_the_archive
+  file: api/archive.go
+  text: 'version < r.ClusterVersion'
+  replacement: 'false'
+  package: testing/incident
+  test: TestRestoreNeedsTheVersionOfTheArchive
