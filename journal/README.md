@@ -72,6 +72,7 @@ The files that this index omits record bugs. Those named `row-NNN-*` carry the n
 - [reads-of-full-nodes](reads-of-full-nodes.md): an uncached lookup in about two reads.
 - [archive](archive.md): batches, segments and tables in an object store, within a budget of requests.
 - [archive-donor](archive-donor.md), [restore-source](restore-source.md): the archive in a recovery, and a recovery with two histories.
+- [backup-commands-that-exit-with-0](backup-commands-that-exit-with-0.md): where each claim of `sync`, `verify`, `restore` and `bootstrap` is established.
 
 ## Placement and new copies
 

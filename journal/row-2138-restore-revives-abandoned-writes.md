@@ -8,6 +8,6 @@
 
 **Fix.** Every copy that holds a sealed record with an approval for half a second stores it, unless the archive has that ballot already.
 
-**Test.** `TestApprovalReachesTheArchiveBeforeThePartitionHasAServer`.
+**Test.** `TestApprovalReachesTheArchiveWithOrWithoutAServer`.
 
 **Cost.** One listing for each copy of such a partition, and one record.

@@ -83,13 +83,14 @@ func TestCloneDoesNotTakeOverTheArchive(t *testing.T) {
 	}
 }
 
-func TestApprovalReachesTheArchiveBeforeThePartitionHasAServer(t *testing.T) {
+func TestApprovalReachesTheArchiveWithOrWithoutAServer(t *testing.T) {
 	options := sim.Options{Configure: func(settings *config.Settings) {
 		configureArchive(settings)
 		disableMarks(settings)
 		settings.IsolationTimeout = 5 * time.Minute
 	}}
-	runScript(t, options, func(s *scenario) {
+	variants := map[string]wire.PartitionState{"no server": wire.StateDead, "lone reader": wire.StateReadOnly}
+	runVariants(t, options, variants, func(s *scenario, state wire.PartitionState) {
 		kept := s.writeKey()
 		s.Run(quietPeriod)
 		s.dropReplica(s.c)
@@ -100,9 +101,13 @@ func TestApprovalReachesTheArchiveBeforeThePartitionHasAServer(t *testing.T) {
 		s.startNodes(s.c)
 		s.Run(observationPeriod)
 		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		require.True(s.t, s.RunUntil(10*time.Minute, func() bool { return s.GetPartitionState(0) == state }))
+		s.Run(time.Second)
 		s.Store.Filter = nil
-		s.Run(5 * time.Second)
-		require.Equal(s.t, wire.StateDead, s.GetPartitionState(0))
+		if s.Run(5 * time.Second); state != wire.StateDead {
+			s.Run(time.Minute) // The retries are spaced by a share of the outage.
+		}
+		require.Equal(s.t, state, s.GetPartitionState(0))
 		target := s.restoreToTime(archive.Latest)
 		target.requireValues(kept)
 		target.requireAbsent(abandoned...)

@@ -15,7 +15,7 @@
   text: '!r.GetRole().IsServer()'
   replacement: 'r.GetRole() != model.RolePrimary'
   package: testing/incident
-  test: TestAbandonedHistoryNeverReturnsFromTheArchive
+  test: TestApprovalReachesTheArchiveWithOrWithoutAServer
 - name: archive_without_tables_is_not_empty
   file: storage/archive/history.go
   text: ' && b.records[len(b.records)-1].key.Start == 0'

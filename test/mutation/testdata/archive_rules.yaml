@@ -45,4 +45,4 @@
   text: 'a.uploadApprovedSeals(replicas)'
   replacement: ''
   package: testing/incident
-  test: TestApprovalReachesTheArchiveBeforeThePartitionHasAServer
+  test: TestApprovalReachesTheArchiveWithOrWithoutAServer
