@@ -67,7 +67,13 @@ func (c *cluster) runScrub(corruptedNodes []string) int {
 		for _, match := range purgeAdvicePattern.FindAllStringSubmatch(message, -1) {
 			require.Equal(c.t, 3, exitCode, "exit code of a scrub that reports %s", message)
 			require.True(c.t, slices.Contains(corruptedNodes, node), "no sector of %s was corrupted: %s", node, message)
-			c.runCommand(nil, append(strings.Fields(match[1]), "--force")...) // These scenarios replay no lost write.
+			var purge struct {
+				Kept []int `json:"kept_partitions"`
+			}
+			// These scenarios replay no lost write, so they give up those for which the purge keeps an item, as its error advises.
+			if c.runCommand(&purge, strings.Fields(match[1])...); len(purge.Kept) > 0 {
+				c.runCommand(nil, append(strings.Fields(match[1]), "--force")...)
+			}
 			c.t.Log("purged the items after:", message)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 func TestSummarizedApprovalIsNoMissingReport(t *testing.T) {
@@ -37,4 +38,6 @@ func TestSummarizedApprovalIsNoMissingReport(t *testing.T) {
 		state := &metastate.State{Partitions: []metastate.Partition{{Record: &model.Record{AcceptedBlocks: test.accepted}}}}
 		require.Equal(t, test.isMissing, findMissingReports(state, 0, events, test.rebuildBallot) != nil, name)
 	}
+	state := &metastate.State{Partitions: []metastate.Partition{{Record: &model.Record{AcceptedBlocks: blocks[:6]}}}}
+	knownbug.ExpectSymptom(t, 3304, findMissingReports(state, 0, events, fileBallot+1) != nil, "the summary of an older table's blocks counts as missing")
 }

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,7 +30,8 @@ func (s *scenario) loseWritesOnTwoDisks() []*sim.Call {
 }
 
 // requireStopped requires that every node refuses clients, and that the loss report has exactly the keys of writes.
-func (s *scenario) requireStopped(writes []*sim.Call) *api.Loss {
+// The stop must be the only alarm beside earlierAlarms.
+func (s *scenario) requireStopped(writes []*sim.Call, earlierAlarms ...string) *api.Loss {
 	s.t.Helper()
 	s.waitUntil("the partition is stopped", func() bool { return s.GetRecord(0).IsStopped() })
 	s.waitForWriteSet(s.a, s.b, s.c)
@@ -41,7 +43,7 @@ func (s *scenario) requireStopped(writes []*sim.Call) *api.Loss {
 		keys = append(keys, api.Text(write.Key))
 	}
 	require.ElementsMatch(s.t, keys, diagnosis.Loss.Keys)
-	alarms := s.listOtherAlarms()
+	alarms := slices.DeleteFunc(s.listOtherAlarms(), func(alarm string) bool { return slices.Contains(earlierAlarms, alarm) })
 	require.Len(s.t, alarms, 1)
 	if contradictions := s.GetRecord(0).Contradictions; contradictions[len(contradictions)-1].IsFromMarks {
 		require.Contains(s.t, alarms[0], "partition 0 is stopped, because it was recovered from logs that end below")
@@ -135,13 +137,11 @@ func TestIncident65EarlierApprovalCoversNoLaterLoss(t *testing.T) {
 		s.approveLoss(0, s.requireUnproven(s.b, s.c).Loss)
 		s.startNodes(s.b, s.c)
 		s.waitUntilHealthy()
-		for _, item := range s.listQuarantine() { // This ends the alarms of the first loss.
-			require.NoError(s.t, s.purgeItem(item.Node, item.Name))
-		}
+		earlierAlarms := s.listOtherAlarms()
 		lost := s.loseWritesOnTwoDisks()
 		require.True(s.t, s.GetRecord(0).LastSeal().Approved, "the seal subsumes that of the approval")
 		s.startNodes(s.c)
-		s.requireReportedDecrees(s.requireStopped(lost), lost)
+		s.requireReportedDecrees(s.requireStopped(lost, earlierAlarms...), lost)
 	})
 }
 

@@ -79,7 +79,7 @@
 - name: replay_asks_every_contradiction
   file: operator/replay/send.go
   text: 'loss.HasReceipt(write.order.Ballot, write.order.Decree)'
-  replacement: 'false'
+  replacement: '(loss == write.loss)'
   package: operator/replay
   test: TestContradictionYieldsToLaterWritesUnderAnEarlierApproval
 - name: replay_infers_no_delete_from_a_lost_block
