@@ -97,11 +97,12 @@ func (s *scenario) rebuildMetadata(gone ...*sim.Node) api.MetaRebuild {
 	return s.runRebuildOnNewestBranch(api.MetaRebuildRequest{Gone: getNames(gone...), Force: true, IgnoresArchiveErrors: s.ignoresArchiveErrors})
 }
 
-// runRebuildOnNewestBranch runs `meta rebuild`, which must succeed. If that asks for a branch, it keeps the newest.
+// runRebuildOnNewestBranch runs `meta rebuild`, which must succeed. It may ask for a branch only if two have confirmed entries, and
+// then keeps the newest.
 func (s *scenario) runRebuildOnNewestBranch(request api.MetaRebuildRequest) api.MetaRebuild {
 	s.t.Helper()
 	result, err := s.RunMetaRebuild(request)
-	if choice, needsChoice := errors.AsType[*api.BranchChoiceError](err); needsChoice {
+	if choice, needsChoice := errors.AsType[*api.BranchChoiceError](err); needsChoice && request.Keep == "" && s.HasConfirmedBranches() {
 		request.Keep = choice.Branches[0].Nodes[0]
 		result, err = s.RunMetaRebuild(request)
 	}

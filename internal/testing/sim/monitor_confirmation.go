@@ -10,6 +10,8 @@ import (
 // committedEntry is an entry that some metadata service has committed. The entries of all services form a tree.
 type committedEntry struct {
 	revision model.Revision
+	// lineage ends at revision.
+	lineage model.Lineage
 	// parent is nil for the first entry, and after a forced rebuild, which continues no log.
 	parent *committedEntry
 	// roster is nil before model.ConfirmedLogVersion.
@@ -48,6 +50,19 @@ func (m *confirmationMonitor) lacksConfirmedEntry(last *committedEntry) bool {
 	return !m.lastConfirmed.isAncestorOf(last) && m.lastConfirmed.findRoot() == last.findRoot()
 }
 
+// HasConfirmedBranches reports whether the holders have confirmed two entries of which no lineage has both.
+func (c *Cluster) HasConfirmedBranches() bool {
+	for _, entry := range c.confirmations.entries {
+		for _, other := range c.confirmations.entries {
+			if entry.isConfirmed && other.isConfirmed && entry.roster != nil && other.roster != nil &&
+				!entry.lineage.Contains(other.revision) && !other.lineage.Contains(entry.revision) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // isUnconfirmed reports whether a service has committed record, which may be nil, and no quorum holds it.
 func (m *confirmationMonitor) isUnconfirmed(record *model.Record) bool {
 	return record != nil && m.entries[record.Revision] != nil && !m.entries[record.Revision].isConfirmed
@@ -70,7 +85,7 @@ func hasQuorum(roster *model.Roster, holders map[string]bool) bool {
 // addCommittedEntry adds the entry that has just been committed to the tree. It requires that a proven rebuild keeps every confirmed entry.
 func (c *Cluster) addCommittedEntry() {
 	m, state := &c.confirmations, c.GetState()
-	entry := &committedEntry{revision: state.Applied, parent: m.tip, roster: state.Roster, holders: map[string]bool{}}
+	entry := &committedEntry{revision: state.Applied, lineage: state.Lineage, parent: m.tip, roster: state.Roster, holders: map[string]bool{}}
 	if kind, isRebuild := c.findRebuildKind(); isRebuild && kind == model.LeadershipForcedRebuild {
 		entry.parent = nil
 	} else if isRebuild {
