@@ -1,5 +1,10 @@
 package api
 
+import "math"
+
+// UnboundedTime, in Unix nanoseconds, ends a loss window that no clock bounds. It follows every write, so comparisons need no special case.
+const UnboundedTime = math.MaxInt64
+
 // PathConfirmClock makes the cluster time follow a jump of the wall clocks. It returns ClockJump.
 const PathConfirmClock = "/v1/clock/confirm"
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/planner"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
@@ -35,8 +36,7 @@ func (s *Surveyor) CompleteLoss(record *model.Record, decision *recovery.Decisio
 	}
 	loss.ToTime = cmp.Or(loss.ToTime, s.clock.GetLatestWallTime())
 	if loss.FromTime > loss.ToTime+maxClockSkew { // Either time is of wrong clocks, so neither bounds the writes.
-		loss.FromTime, loss.ToTime = 0, max(loss.FromTime, s.clock.GetLatestWallTime())
-		loss.LikelyToTime = loss.ToTime
+		loss.FromTime, loss.ToTime, loss.LikelyToTime = 0, api.UnboundedTime, max(loss.FromTime, s.clock.GetLatestWallTime())
 	}
 	return &loss
 }

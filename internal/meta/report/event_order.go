@@ -3,6 +3,7 @@ package report
 import (
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 )
 
@@ -17,7 +18,7 @@ func countEventsBefore(history []metastate.Event, since time.Time) (count int) {
 		event := &history[index]
 		if highest = max(highest, event.Time); event.Loss != nil {
 			highest = max(highest, event.Loss.FromTime)
-			if event.Loss.FromTime == 0 { // A window whose times contradicted each other keeps the later one here.
+			if event.Loss.ToTime == api.UnboundedTime { // A window whose times contradicted each other keeps the later one here.
 				highest = max(highest, event.Loss.LikelyToTime)
 			}
 		}

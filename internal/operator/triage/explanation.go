@@ -95,7 +95,7 @@ func FormatPoint(point api.Point) string {
 
 // FormatTime returns moment as a report shows it.
 func FormatTime(moment time.Time) string {
-	if moment.Unix() <= 0 {
+	if moment.Unix() <= 0 || moment.Equal(time.Unix(0, api.UnboundedTime)) {
 		return "unknown"
 	}
 	return moment.UTC().Format("2006-01-02T15:04:05.000Z")

@@ -8,8 +8,8 @@
   file: model/archive.go
   text: 'true, ^Ballot(0)'
   replacement: 'true, s.Fence'
-  package: testing/incident
-  test: TestSalvageIgnoresWhatTheSourceWritesLater
+  package: model
+  test: TestSourceRecordVoidsWhatTheSourceWritesAtAnyLaterBallot
 - name: assembler_tries_both_archives
   file: node/replica/archive.go
   text: '!state.usesOtherArchive'
