@@ -281,7 +281,7 @@ func (b *build) fillFirstGroup(request *SalvageRequest, groups [][]model.Gap, id
 		merge: merge, pool: &e.buildPool, gapPolicy: allowNoGaps,
 		done: func(result table.Compaction, err error) {
 			if err == nil {
-				if len(result.Output) > 0 || !isUnreadable(gaps[0]) {
+				if merge.HasLastingRecord() || !isUnreadable(gaps[0]) {
 					b.manifest = table.FillGap(b.manifest, gaps, result.Output, b.newRemainingGaps(limits.Remaining, gaps[0].Through)...)
 				}
 			} else if !errors.Is(err, table.ErrDamaged) {

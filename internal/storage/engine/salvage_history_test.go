@@ -179,3 +179,27 @@ func TestSalvageOmitsATableThatItsDonorLacks(t *testing.T) {
 	salvaged := runSalvage(t, n, engine.SalvageRequest{Target: target, Base: base, Absent: base.Files[1:], ID: n.Cluster.AllocateID()})
 	require.Len(t, listDamagedKeys(t, n, salvaged, enginetest.ComputeContent(entries)), 20)
 }
+
+// The older copy has lost the whole range of the gap, except for one element in its entries.
+func TestSalvageCountsNoOrphanAsProgress(t *testing.T) {
+	for isDeleted, name := range map[bool]string{false: "live", true: "deleted"} {
+		t.Run(name, func(t *testing.T) {
+			n, owner := newSalvageNode(t), []byte("hash")
+			element := append(model.AppendElementPrefix(nil, owner, 1), "field"...)
+			entries := []model.Entry{
+				model.NewOperationEntry(model.Operation{Key: owner, Type: model.TypeHash, Value: (&model.CollectionHeader{Incarnation: 1}).Append(nil)}),
+				model.NewOperationEntry(model.Operation{Key: element, Type: model.TypeElement, Value: []byte("value")}),
+			}
+			if isDeleted {
+				entries = append(entries, model.Entry{Kind: model.EntryDelete, Key: owner})
+			}
+			entries = numberEntries(0, entries)
+			target, base := n.BuildRuns(slices.Delete(slices.Clone(entries), 1, 2)), n.BuildRuns(entries[:1])
+			lost := model.LostBlock{File: n.Cluster.AllocateID(), Keys: model.GetOwnedRange(owner)}
+			target.Position, target.Gaps = entries[len(entries)-1].Position(), []model.Gap{{Lost: lost, Through: entries[1].Position(), Depth: 1}}
+			lost.File = n.Cluster.AllocateID()
+			base.Gaps = []model.Gap{{Lost: lost}}
+			require.Equal(t, isDeleted, n.SalvageManifest(target, base, entries[1:]) == target, "the salvage has changed nothing")
+		})
+	}
+}

@@ -230,6 +230,7 @@ func (m *Merge) copyRecords() (finished bool, err error) {
 		if err := m.writeRecord(record); err != nil {
 			return false, err
 		}
+		m.noteSalvagedRecord(&record.record)
 		if m.result.hasTail = m.endsTailStep(record.key); m.result.hasTail {
 			return true, nil
 		}

@@ -20,15 +20,18 @@ type SalvageLimits struct {
 
 type salvageFilter struct {
 	SalvageLimits
-	// newer holds the layers above the gap.
-	newer []layer
+	// newer holds the layers of target above the gap.
+	target *model.Manifest
+	newer  []layer
+	// hasLastingRecord is the result of Merge.HasLastingRecord.
+	hasLastingRecord bool
 }
 
 // LimitToSalvage applies limits to an extraction that is to replace gap in target. The extraction fails with ErrDamaged at a
 // record of another history that a read of target would reach.
 func (m *Merge) LimitToSalvage(target *model.Manifest, gap *model.Gap, limits SalvageLimits) {
 	layers := slices.Collect(iterateLayers(target))
-	m.salvage = &salvageFilter{limits, layers[:findGapLayer(layers, gap)]}
+	m.salvage = &salvageFilter{SalvageLimits: limits, target: target, newer: layers[:findGapLayer(layers, gap)]}
 }
 
 // isSalvaged reports whether the output may have r.
@@ -67,4 +70,24 @@ func (m *Merge) isHiddenByNewerLayer(key []byte) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// HasLastingRecord reports whether a finished extraction with LimitToSalvage has written a record that is no orphan in the target. The
+// next merge drops an orphan, so a salvage that counted it as progress would repeat forever.
+func (m *Merge) HasLastingRecord() bool { return m.salvage.hasLastingRecord }
+
+// noteSalvagedRecord follows the write of r.
+func (m *Merge) noteSalvagedRecord(r *record) {
+	filter := m.salvage
+	if filter == nil || filter.hasLastingRecord {
+		return
+	}
+	if filter.hasLastingRecord = r.deleted || r.valueType != model.TypeElement; filter.hasLastingRecord {
+		return
+	}
+	owner, incarnation, _, _ := model.ParseElementKey(r.key)
+	err := m.store.searchLayers(m.partition, filter.target, newLookupKey(owner, nil), readRandom, func(_ *model.TableFile, header record) {
+		filter.hasLastingRecord = !header.deleted && model.GetIncarnation(header.valueType, header.value) == incarnation
+	})
+	filter.hasLastingRecord = filter.hasLastingRecord || err != nil // A merge keeps the elements of a header that it cannot read.
 }

@@ -82,3 +82,9 @@
   replacement: 'false'
   package: testing/incident
   test: TestOlderItemDoesNotHideABetterOne
+- name: salvage_of_an_orphan_is_no_progress
+  file: storage/engine/salvage.go
+  text: 'merge.HasLastingRecord()'
+  replacement: 'len(result.Output) > 0'
+  package: storage/engine
+  test: TestSalvageCountsNoOrphanAsProgress
