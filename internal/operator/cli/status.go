@@ -24,7 +24,7 @@ func newStatusCommand() *cobra.Command {
 		status := observation.Status
 		return printResult(o.Command, status, func(output io.Writer) {
 			if printStatus(output, status, o.suggester); listsNodes {
-				printNodes(output, status.Nodes)
+				printNodes(output, status)
 			}
 		})
 	})
@@ -32,11 +32,15 @@ func newStatusCommand() *cobra.Command {
 	return command
 }
 
-func printNodes(output io.Writer, nodes []api.NodeStatus) {
+func printNodes(output io.Writer, status *api.Status) {
 	fmt.Fprintln(output, "\nNodes:")
-	printTable(output, "NAME\tRACK\tALIVE\tTABLES\tFREE\tRESP", nodes, func(node api.NodeStatus) string {
+	printTable(output, "NAME\tRACK\tALIVE\tTABLES\tFREE\tRESP", status.Nodes, func(node api.NodeStatus) string {
+		freeSpace := formatBytes(node.FreeBytes)
+		if node.FreeBytes == 0 && (status.Provisional || !node.Alive) {
+			freeSpace = "unknown"
+		}
 		return fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%s",
-			node.Name, node.Rack, formatBool(node.Alive), formatBytes(node.TableBytes), formatBytes(node.FreeBytes), node.ClientAddress)
+			node.Name, node.Rack, formatBool(node.Alive), formatBytes(node.TableBytes), freeSpace, node.ClientAddress)
 	})
 }
 

@@ -3,6 +3,7 @@ package web
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -17,6 +18,8 @@ type partitionDetail struct {
 	Facts       []triage.Fact           `json:"facts"`
 	Timeline    []triage.WriteSetRow    `json:"timeline"`
 	Remedy      string                  `json:"remedy"`
+	// Warnings tells why the verdict may omit damage, and why the partition may refuse requests despite its state.
+	Warnings []string `json:"warnings"`
 	// Losses lists the approved losses, and then the present report, if any.
 	Losses []lossReport `json:"losses"`
 }
@@ -47,6 +50,7 @@ func getPartitionDetail(ctx context.Context, watcher observer.Observer, id model
 		Partition: partition, Provisional: diagnosis.Provisional, Remedy: triage.ExplainRemedy(partition),
 		Facts: triage.ExplainVerdict(partition), Timeline: triage.ExplainWriteSet(history.DropHistory, partition.Survivors),
 	}
+	detail.Warnings = listWarnings(diagnosis)
 	detail.Facts = append(detail.Facts, triage.ExplainDonations(history.Donations)...)
 	addLoss := func(title string, loss *api.Loss) {
 		if loss != nil {
@@ -58,4 +62,21 @@ func getPartitionDetail(ctx context.Context, watcher observer.Observer, id model
 	}
 	addLoss("Loss report", partition.Loss)
 	return detail, nil
+}
+
+// listWarnings returns what makes `salvor diagnose --partition` exit with 3, besides the partition itself.
+func listWarnings(diagnosis *api.Diagnosis) (warnings []string) {
+	if len(diagnosis.Unresponsive) > 0 {
+		warnings = append(warnings, fmt.Sprintf("Incomplete: %s sent no complete evidence in time, so the verdict may omit damage.", strings.Join(diagnosis.Unresponsive, ", ")))
+	}
+	for _, cause := range diagnosis.LocalErrors {
+		warnings = append(warnings, "Local error: "+cause)
+	}
+	if diagnosis.HasNetworkSplit() {
+		warnings = append(warnings, "The network is split, so the partition may refuse requests.")
+	}
+	if diagnosis.Unconfirmed != "" {
+		warnings = append(warnings, "Alarm: "+diagnosis.Unconfirmed)
+	}
+	return warnings
 }

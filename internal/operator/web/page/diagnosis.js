@@ -8,19 +8,22 @@ import { createCode, createElement, createParagraph, createTable, formatCount } 
  * @typedef {{id: number, impact: string, likely_lost: number, advice: string}} RankedReport
  * @typedef {{cause: string, verdict: string, description: string, count: number, example: number}} Cause
  * @typedef {{causes: Cause[], power_on_racks: Step[], power_on_nodes: Step[], unprovable: number, unresponsive: string[] | null,
- *   provisional: boolean, plan_explanation: string, unverified: {reports: number}, advice: string, keep_disks: string[],
+ *   provisional: boolean, plan_explanation: string, unverified: {reports: number}, advice: string, keep_disks: string[], archive_error?: string,
  *   impacts: ImpactTotal[] | null, reports: RankedReport[] | null}} Triage
+ * @typedef {{start: string, end: string}} KeyRange
  * @typedef {{label: string, text: string}} Fact
- * @typedef {{title: string, facts: Fact[], keys: string[] | null, key_ranges: {start: string, end: string}[] | null}} LossReport
- * @typedef {{node: string, ballot: number, committed: number, prepared: number, witness: boolean, tail_verified: boolean}} Survivor
- * @typedef {{id: number, state: string, verdict: string, waiting_for: string[], survivors: Survivor[], loss: object | null}} Diagnosis
+ * @typedef {{title: string, facts: Fact[], keys: string[] | null, keys_complete: boolean, key_ranges: KeyRange[] | null}} LossReport
+ * @typedef {{node: string, ballot: number, committed: number, prepared: number, witness: boolean, tail_verified: boolean,
+ *   damaged_entries: number}} Survivor
+ * @typedef {{id: number, state: string, verdict: string, waiting_for: string[], survivors: Survivor[], loss: object | null,
+ *   pending_blocks?: KeyRange[], suspended?: boolean}} Diagnosis
  * @typedef {{partition: Diagnosis, provisional: boolean, facts: Fact[], timeline: (Fact & {ballot: number})[] | null,
- *   remedy: string, losses: LossReport[] | null}} PartitionDetail
+ *   remedy: string, warnings: string[] | null, losses: LossReport[] | null}} PartitionDetail
  */
 
 const maxListedSteps = 6;
 const provisionalText = "PROVISIONAL: without a metadata quorum, a later record may exist, and nothing can be recovered or approved.";
-const provisionalServiceText = "PROVISIONAL: every partition still serves, until the isolation timeout.";
+const provisionalServiceText = "PROVISIONAL: the running processes show no dead partition. Without a metadata quorum, all stop at the isolation timeout.";
 
 /** @param {Triage} triage @returns {Node[]} */
 export function renderTriage(triage) {
@@ -33,6 +36,7 @@ export function renderTriage(triage) {
     formatCount(cause.count), cause.verdict, cause.description, createElement("a", { id: `example-${cause.cause}`, href: `#${cause.example}` }, String(cause.example)),
   ]);
   const content = [createTable(["Count", "Verdict", "Cause", "Example"], rows)];
+  if (triage.archive_error) content.push(createParagraph(`Partitions that need the archive wait until you repair the access to it. ${triage.archive_error}`));
   if (triage.unverified.reports > 0) {
     content.push(createParagraph(`Loss reports with UNVERIFIED tables: ${formatCount(triage.unverified.reports)}. Keep the other disks.`));
   }
@@ -86,25 +90,29 @@ function renderRanking(impacts, reports) {
 }
 
 /** @param {PartitionDetail} detail @returns {Node[]} */
-export function renderPartition({ partition, provisional, facts, timeline, remedy, losses }) {
+export function renderPartition({ partition, provisional, facts, timeline, remedy, warnings, losses }) {
   const changes = (timeline ?? []).toReversed().map((row) => [row.label, String(row.ballot), row.text]);
   const survivors = partition.survivors.map((survivor) => [
     survivor.node, ...[survivor.ballot, survivor.committed, survivor.prepared].map(String),
-    ...[survivor.witness, survivor.tail_verified].map((value) => (value ? "yes" : "no")),
+    ...[survivor.witness, survivor.tail_verified].map((value) => (value ? "yes" : "no")), formatCount(survivor.damaged_entries),
   ]);
   const content = [
+    ...(warnings ?? []).map((warning) => createElement("p", { className: "provisional" }, warning)),
     createParagraph(createElement("b", {}, `Partition ${partition.id} is ${partition.state}. Verdict: ${partition.verdict}.`)),
     ...facts.map(renderFact),
     createElement("h3", {}, "Timeline of the write set, newest first; > marks where a survivor's log ends"),
     createElement("div", { id: "timeline" }, createTable(["Time", "Ballot", "Change"], changes)),
     createElement("h3", {}, "Survivors (a witness is a member of the last write set)"),
-    createTable(["Node", "Ballot", "Committed", "Prepared", "Witness", "Tail verified"], survivors),
+    createTable(["Node", "Ballot", "Committed", "Prepared", "Witness", "Tail verified", "Damaged entries"], survivors),
     ...(losses ?? []).flatMap(renderLoss),
   ];
   if (partition.loss) {
-    const advice = remedy ? `To avoid this loss, ${remedy}. ` : "";
+    const action = partition.suspended ? "start the nodes that the forced rebuild did not hear, and run salvor meta rebuild" : remedy;
+    const advice = action ? `To avoid this loss, ${action}. ` : "";
     const approval = provisional ? [] : ["For the approval command, run ", createCode(`salvor diagnose --partition ${partition.id}`)];
     content.push(createParagraph(advice, ...approval));
+  } else if (partition.pending_blocks && remedy) {
+    content.push(createParagraph(`To avoid the deletion of the approved blocks, ${remedy}.`));
   }
   if (provisional) content.unshift(createElement("p", { className: "provisional" }, provisionalText));
   return content;
@@ -123,6 +131,7 @@ function renderLoss(loss) {
     ...(loss.keys ?? []).map((key) => `"${key}"`),
   ];
   if (keys.length === 0) return [report];
-  const summary = createElement("summary", {}, `Affected keys and key ranges (${formatCount(keys.length)} known), such as `, createCode(keys[0]));
+  const extent = !loss.keys?.length ? "" : loss.keys_complete ? ", with the keys of all decrees at risk" : "; there may be other keys";
+  const summary = createElement("summary", {}, `Affected keys and key ranges (${formatCount(keys.length)} known${extent}), such as `, createCode(keys[0]));
   return [report, createElement("details", { className: "loss" }, summary, createCode(keys.join("\n")))];
 }

@@ -24,7 +24,7 @@ let overviewAt = Date.now();
 
 /** @returns {number} The partition in the URL's fragment, or NaN. */
 function getSelectedPartition() {
-  return parseInt(location.hash.slice(1), 10);
+  return /^#\d+$/.test(location.hash) ? Number(location.hash.slice(1)) : NaN;
 }
 
 /** @returns {void} */
@@ -95,7 +95,7 @@ function checkAges() {
   if (now - triageView.endedAt >= triagePauseMs) triageView.refresh("triage");
 }
 
-partitionInput.addEventListener("change", () => (location.hash = partitionInput.value));
+partitionInput.addEventListener("change", () => (location.hash = partitionInput.value && String(partitionInput.valueAsNumber)));
 getElement("diagnose").addEventListener("click", () => {
   triageView.invalidate("Diagnosing…");
   triageView.refresh("triage");

@@ -10,6 +10,8 @@ const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d")
 const groupCheckbox = /** @type {HTMLInputElement} */ (getElement("group"));
 let drawnStates = "";
 let markedPartition = NaN;
+/** The position of the pointer while it is over the map. @type {{offsetX: number, offsetY: number} | null} */
+let pointer = null;
 /** The partition of each pixel. @type {number[]} */
 let pixelPartitions = [];
 
@@ -28,6 +30,13 @@ export function drawMap(states) {
   pixelPartitions.forEach((partition, pixel) => pixels.setUint32(4 * pixel, colors[Number(states[partition])]));
   context.putImageData(image, 0, 0);
   moveMarker(markedPartition);
+  showHoverLabel();
+}
+
+/** @returns {void} */
+function showHoverLabel() {
+  const partition = pointer ? findPartition(pointer) : undefined;
+  getElement("hover").textContent = partition === undefined ? "" : `${partition}: ${stateNames[Number(drawnStates[partition])]}`;
 }
 
 /** @param {number} partition A number outside the map hides the marker. */
@@ -40,17 +49,20 @@ export function moveMarker(partition) {
   marker.style.top = `${(100 * (Math.floor(pixel / canvas.width) + 0.5)) / canvas.height}%`;
 }
 
-/** @param {MouseEvent} event @returns {number | undefined} */
+/** @param {{offsetX: number, offsetY: number}} event @returns {number | undefined} */
 function findPartition(event) {
   const column = Math.min(canvas.width - 1, Math.floor((event.offsetX * canvas.width) / canvas.clientWidth));
   return pixelPartitions[Math.floor((event.offsetY * canvas.height) / canvas.clientHeight) * canvas.width + column];
 }
 
-canvas.addEventListener("mousemove", (event) => {
-  const partition = findPartition(event);
-  getElement("hover").textContent = partition === undefined ? "" : `${partition}: ${stateNames[Number(drawnStates[partition])]}`;
+canvas.addEventListener("mousemove", ({ offsetX, offsetY }) => {
+  pointer = { offsetX, offsetY };
+  showHoverLabel();
 });
-canvas.addEventListener("mouseleave", () => getElement("hover").replaceChildren());
+canvas.addEventListener("mouseleave", () => {
+  pointer = null;
+  showHoverLabel();
+});
 canvas.addEventListener("click", (event) => {
   const partition = findPartition(event);
   if (partition !== undefined) location.hash = String(partition);

@@ -22,9 +22,10 @@ export function showStatus(status) {
   showCounts(status.partitions);
   getElement("updated").textContent = `${status.provisional ? "PROVISIONAL: no metadata leader" : `Metadata leader ${status.leader}`}, updated ${new Date().toISOString().slice(11, 19)} UTC`;
   showMembers(status.metas ?? []);
-  showRacks(status.nodes, new Map(status.conditions.toReversed().map(({ subject, cause }) => [subject, cause])));
+  showRacks(status, new Map(status.conditions.toReversed().map(({ subject, cause }) => [subject, cause])));
   showDiskSpace(status);
-  showRebuild(status.rebuild);
+  if (status.provisional) showUnknownRebuild();
+  else showRebuild(status.rebuild);
 }
 
 /** A damaged partition also has one of the four states. @param {Record<string, number>} counts */
@@ -52,13 +53,15 @@ function getNodeClass(node, hasCondition) {
   return hasCondition ? "degraded" : "healthy";
 }
 
-/** @param {NodeStatus[]} nodes @param {Map<string, string>} causes The most urgent condition of each subject. */
-function showRacks(nodes, causes) {
+/** @param {Status} status @param {Map<string, string>} causes The most urgent condition of each subject. */
+function showRacks({ nodes, provisional }, causes) {
   /** @type {Map<string, HTMLElement>} */
   const racks = new Map();
   for (const node of nodes) {
     const rack = racks.get(node.rack) ?? createElement("div", { className: "rack" }, createElement("b", {}, node.rack));
-    const title = `${causes.get(node.name) ?? "no condition"}; ${formatBytes(node.table_bytes)} of tables, ${formatBytes(node.free_bytes)} free`;
+    const freeSpace = provisional ? "free space unknown" : `${formatBytes(node.free_bytes)} free`;
+    const space = node.alive ? `${formatBytes(node.table_bytes)} of tables, ${freeSpace}` : "disk space unknown";
+    const title = `${causes.get(node.name) ?? "no condition"}; ${space}`;
     rack.append(createElement("span", { className: `node ${getNodeClass(node, causes.has(node.name))}`, title }, node.name));
     racks.set(node.rack, rack);
   }
@@ -73,6 +76,13 @@ function showDiskSpace({ nodes, rebuild, provisional }) {
     `Copies without a node: ${formatBytes(rebuild.missing_bytes)}, with room for ${formatBytes(rebuild.spare_bytes)}.`);
   const rows = live.map((node) => [node.name, formatBytes(node.table_bytes), formatBytes(node.free_bytes)]);
   updateChildren(getElement("space"), [createElement("details", {}, summary, createTable(["Node", "Tables", "Free"], rows))]);
+}
+
+/** Only a leader collects the rebuild's state and the latencies. @returns {void} */
+function showUnknownRebuild() {
+  getElement("rebuild").textContent = "Unknown without a metadata leader";
+  getElement("waits").replaceChildren();
+  getElement("latency").textContent = "Write p99: unknown without a metadata leader";
 }
 
 /** @param {Rebuild} rebuild */
