@@ -11,8 +11,9 @@ The tool counts a partition as read only if the leader lists it, which also hold
 
 Reading only the listed keys would cost less, but needs the client credential, which a reader lacks, or a new message that covers collections.
 
-An approved match still stands after a repair or a replay. The metadata has no record of a replay, and a wrong "safe" is the worse error, so the line now states that condition.
+The keys of an approved block also counted as lost after its repair. They no longer do once the approval has ended without a deletion, and the same lookup has read the tables and found no lost block.
+A replayed write still matches, because it has another receipt and the metadata has no record of a replay. The line now says "unless repaired or replayed since".
 
-**Tests.** `TestKeyLookupFindsABlockThatNoReadHasMet` and `TestKeyLookupIsIncompleteWithoutTables`.
+**Tests.** `TestKeyLookupFindsABlockThatNoReadHasMet`, `TestKeyLookupClearsARepairedBlockAndKeepsADeletedOne` and `TestKeyLookupIsIncompleteWithoutTables`.
 
 **Cost.** A lookup reads tables unthrottled for up to `--wait`. Where that does not suffice, it exits with 3 even if no key matches.

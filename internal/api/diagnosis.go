@@ -102,6 +102,8 @@ type PartitionDiagnosis struct {
 	PendingBlocks []KeyRange `json:"pending_blocks,omitempty"`
 	// IsSuspended is set if a forced rebuild of the metadata stored the record. A repeated rebuild may prove it.
 	IsSuspended bool `json:"suspended,omitempty"`
+	// MayOmitLosses is set if the record has no room for a further contradiction until Loss is approved.
+	MayOmitLosses bool `json:"may_omit_losses,omitempty"`
 	// AwaitsResume is set if the partition needs the archive while the rebuild is paused.
 	AwaitsResume bool `json:"awaits_resume,omitempty"`
 	// Quarantined lists the live nodes with a quarantine item of the partition, if an approval would restart that empty.

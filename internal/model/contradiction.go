@@ -37,6 +37,9 @@ type Notice struct {
 	Contradiction *Contradiction
 }
 
+// MaxContradictionCount bounds Record.Contradictions. The oldest makes room once it is approved, and until then a node repeats its report.
+const MaxContradictionCount = 8
+
 // IsStopped reports whether the partition refuses clients, because a contradiction awaits its approval.
 func (r *Record) IsStopped() bool {
 	for index := range r.Contradictions {

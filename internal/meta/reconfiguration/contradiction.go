@@ -11,9 +11,6 @@ import (
 // A partition whose record has an unapproved contradiction is stopped: it refuses clients, while its copies keep their
 // roles, fail over and are rebuilt.
 
-// maxContradictionCount bounds Record.Contradictions. The approved ones make room first.
-const maxContradictionCount = 8
-
 // HandleContradictions stores the contradictions that a node reports. The node repeats each until its record has it.
 func (e *Executor) HandleContradictions(session *liveness.Session, reported []model.Contradiction) {
 	for _, found := range reported {
@@ -27,7 +24,7 @@ func (e *Executor) HandleContradictions(session *liveness.Session, reported []mo
 		}
 		next := metastate.NewEpoch(record)
 		next.Contradictions = append(slices.Clone(record.Contradictions), found)
-		if len(next.Contradictions) > maxContradictionCount {
+		if len(next.Contradictions) > model.MaxContradictionCount {
 			if !next.Contradictions[0].Approved {
 				continue
 			}

@@ -19,6 +19,7 @@ func DescribeDecision(record *model.Record, decision *recovery.Decision, getNode
 		Survivors: describeSurvivors(metastate.SummarizeSurvivors(decision.Survivors), getNodeName),
 		Loss:      DescribeLoss((*metastate.StoredLoss)(decision.Loss), decision.Point),
 	}
+	diagnosis.MayOmitLosses = len(record.Contradictions) >= model.MaxContradictionCount && !record.Contradictions[0].Approved
 	AddUnreadableKeys(diagnosis.Loss, record, decision)
 	if decision.Problem == recovery.ProblemNone && !decision.Loss.IsContradiction() {
 		diagnosis.RecoveryPoint = new(ToPoint(decision.Point))

@@ -58,6 +58,9 @@ func findMissingReports(state *metastate.State, partition model.PartitionID, eve
 			missing.LastDecree = max(missing.LastDecree, found.Last.Decree)
 		}
 	}
+	if len(record.Contradictions) >= model.MaxContradictionCount && (rebuildBallot > 0 || metastate.MayHaveDroppedApprovals(len(approvals))) {
+		missing.LastDecree = math.MaxInt64 // The record may have dropped a contradiction whose report is gone too.
+	}
 	if missing.LastDecree == 0 && !missing.HasBlocks {
 		return nil
 	}

@@ -112,9 +112,34 @@ func describeNodes(c *connection, _ [][]byte) (any, error) {
 	return string(text), nil
 }
 
-// describeCluster always reports the state ok. With any other, ioredis would stop using the partitions that serve.
+// describeCluster reports the state ok while any partition has a server. With another, ioredis would stop using those that serve.
 func describeCluster(c *connection, _ [][]byte) (any, error) {
-	return fmt.Sprintf("cluster_state:ok\r\ncluster_slots_assigned:%[1]d\r\ncluster_slots_ok:%[1]d\r\ncluster_slots_pfail:0\r\n"+
-		"cluster_slots_fail:0\r\ncluster_known_nodes:%[2]d\r\ncluster_size:%[2]d\r\ncluster_current_epoch:0\r\ncluster_my_epoch:0\r\n",
-		model.SlotCount, len(c.server.listShards())), nil
+	shardCount := len(c.server.listShards())
+	_, servers := c.server.router.ListNodes()
+	keyMap, _ := c.server.router.GetKeyMap()
+	state, failedCount := "fail", model.SlotCount
+	if slices.ContainsFunc(servers, func(server int) bool { return server != router.ServerNone }) {
+		state, failedCount = "ok", countFailedSlots(keyMap, servers)
+	}
+	return fmt.Sprintf("cluster_state:%s\r\ncluster_slots_assigned:%d\r\ncluster_slots_ok:%d\r\ncluster_slots_pfail:0\r\n"+
+		"cluster_slots_fail:%d\r\ncluster_known_nodes:%[5]d\r\ncluster_size:%[5]d\r\ncluster_current_epoch:0\r\ncluster_my_epoch:0\r\n",
+		state, model.SlotCount, model.SlotCount-failedCount, failedCount, shardCount), nil
+}
+
+// countFailedSlots counts the slots with keys in a partition that has no server. Under model.KeyHashCRC32, each slot has keys in all.
+func countFailedSlots(keyMap model.KeyMap, servers []int) (count int) {
+	if !slices.ContainsFunc(servers, func(server int) bool { return server < 0 }) {
+		return 0
+	} else if keyMap.Hash != model.KeyHashSlot {
+		return model.SlotCount
+	}
+	for slot := range model.SlotCount {
+		for partition := range keyMap.ListSlotShares(slot) {
+			if servers[partition] < 0 {
+				count++
+				break
+			}
+		}
+	}
+	return count
 }

@@ -44,6 +44,9 @@ func ExplainVerdict(partition *api.PartitionDiagnosis) []Fact {
 	if len(partition.WaitingFor) > 0 {
 		facts = append(facts, Fact{"Waiting for", strings.Join(partition.WaitingFor, " ")})
 	}
+	if partition.MayOmitLosses {
+		facts = append(facts, Fact{"Incomplete", "the record has no room for a further contradiction, which would be reported after this approval"})
+	}
 	if count := len(partition.PendingBlocks); count > 0 {
 		facts = append(facts, Fact{"Approved, not deleted", fmt.Sprintf("%d lost blocks", count)})
 	}

@@ -29,32 +29,59 @@ func (s *scenario) requireOnlyCause(name string) *triage.Summary {
 
 func TestKeyLookupFindsABlockThatNoReadHasMet(t *testing.T) {
 	runVariants(t, sim.Options{Configure: keepEntriesInLog}, map[string]bool{"bad block": true, "intact": false}, func(s *scenario, isDamaged bool) {
-		writes, checked := s.writeTable(120), []model.PartitionID{0}
+		writes := s.writeTable(120)
 		if isDamaged {
 			s.damageBlock(s.getManifest().Files[0], 1+int64(s.seed%3))
 		}
-		var diagnosis api.Diagnosis
-		for deadline := s.Now() + waitTimeout; len(diagnosis.ListUnreadPartitions(checked)) > 0 || hasUnverifiedReport(&diagnosis); s.Run(quietPeriod) {
-			require.Less(s.t, s.Now(), deadline, "the tables are not read")
-			var err error
-			diagnosis, err = sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.Diagnosis, error)) { leader.DiagnoseWithTables(checked, done) })
-			require.NoError(s.t, err)
-		}
-		index, atRiskCount := triage.NewLossIndex(&diagnosis, nil), 0
-		for _, write := range writes {
-			if index.AssessKey(triage.KeyQuery{Key: api.Text(write.Key)}).AtRisk {
-				atRiskCount++
-			} else {
-				s.requireValues(write)
-			}
-		}
+		atRiskCount := s.lookUpAndReadKeys(writes)
 		require.Equal(s.t, isDamaged, atRiskCount > 0)
 		require.Less(s.t, atRiskCount, len(writes))
 	})
 }
 
+func TestKeyLookupClearsARepairedBlockAndKeepsADeletedOne(t *testing.T) {
+	runVariants(t, loneSurvivorOptions, map[string]bool{"repaired": true, "deleted": false}, func(s *scenario, isRepaired bool) {
+		writes := s.cutPowerWithBadBlock()
+		s.startNodes(s.b)
+		s.approveLoss(0, s.waitForVerifiedReport())
+		s.waitForReader(s.b)
+		require.Positive(s.t, s.lookUpAndReadKeys(writes))
+		if !isRepaired {
+			s.a.Wipe()
+			s.c.Wipe()
+		}
+		s.startNodes(s.a, s.c)
+		s.waitUntilHealthy()
+		s.Run(4 * observationPeriod)
+		require.Empty(s.t, s.diagnoseCluster().Partitions)
+		require.Equal(s.t, isRepaired, s.lookUpAndReadKeys(writes) == 0)
+	})
+}
+
+// lookUpAndReadKeys follows `diagnose --keys`, and requires that each of writes that it calls safe is readable.
+func (s *scenario) lookUpAndReadKeys(writes []*sim.Call) (atRiskCount int) {
+	s.t.Helper()
+	checked := []model.PartitionID{0}
+	var diagnosis api.Diagnosis
+	for deadline := s.Now() + waitTimeout; len(diagnosis.ListUnreadPartitions(checked)) > 0 || hasUnverifiedReport(&diagnosis); s.Run(quietPeriod) {
+		require.Less(s.t, s.Now(), deadline, "the tables are not read")
+		var err error
+		diagnosis, err = sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.Diagnosis, error)) { leader.DiagnoseWithTables(checked, done) })
+		require.NoError(s.t, err)
+	}
+	index := triage.NewLossIndex(&diagnosis, s.GetLeader().ListEvents(api.EventQuery{}).Approvals)
+	for _, write := range writes {
+		if index.AssessKey(triage.KeyQuery{Key: api.Text(write.Key), Receipt: &api.Point{Ballot: write.Response.Ballot, Decree: write.Response.Decree}}).AtRisk {
+			atRiskCount++
+		} else {
+			s.requireValues(write)
+		}
+	}
+	return atRiskCount
+}
+
 func hasUnverifiedReport(diagnosis *api.Diagnosis) bool {
-	return len(diagnosis.Partitions) > 0 && diagnosis.Partitions[0].Loss.HasUnverifiedTables()
+	return len(diagnosis.Partitions) > 0 && diagnosis.Partitions[0].Loss != nil && diagnosis.Partitions[0].Loss.HasUnverifiedTables()
 }
 
 func TestDiagnosisListsAnApprovalThatIsNotInEffect(t *testing.T) {

@@ -112,3 +112,21 @@
   replacement: ''
   package: server
   test: TestNewLeaderKnowsTheAppliedMembers
+- name: full_record_bounds_no_contradiction
+  file: meta/report/missing_reports.go
+  text: 'len(record.Contradictions) >= model.MaxContradictionCount && ('
+  replacement: 'false && ('
+  package: meta/report
+  test: TestFullRecordBoundsNoContradictionThatItMayHaveDropped
+- name: lookup_allows_for_omitted_losses
+  file: operator/triage/keys.go
+  text: 'if partition.MayOmitLosses {'
+  replacement: 'if false {'
+  package: operator/triage
+  test: TestReportThatMayOmitLossesCallsNoReceiptSafe
+- name: deleted_block_stays_in_the_lookup
+  file: meta/report/events.go
+  text: 'record.IsAccepted))'
+  replacement: 'func(model.LostBlock) bool { return false }))'
+  package: testing/incident
+  test: TestKeyLookupClearsARepairedBlockAndKeepsADeletedOne
