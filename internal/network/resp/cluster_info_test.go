@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -33,10 +34,11 @@ func TestScanOfAClusterClientHasOnlyTheKeysOfTheNode(t *testing.T) {
 	client, foreignKey := f.newRedisClient(), string(f.cluster.FindKey(1))
 	f.waitForSlotOwners(client, 0, 1, 2)
 	require.NoError(t, client.Set(t.Context(), foreignKey, "value", 0).Err())
-	isListed, keys := false, client.Scan(t.Context(), 0, "", 100).Iterator()
-	for keys.Next(t.Context()) {
-		isListed = isListed || keys.Val() == foreignKey
+	isListed := false
+	for cursor, isFirst := uint64(0), true; isFirst || cursor != 0; isFirst = false {
+		keys, next, err := client.Scan(t.Context(), cursor, "", 100).Result()
+		require.NoError(t, err)
+		cursor, isListed = next, isListed || slices.Contains(keys, foreignKey)
 	}
-	require.NoError(t, keys.Err())
 	knownbug.ExpectSymptom(t, 3604, isListed, "a node lists a key of another node's slots to a connection that has read the slots")
 }
