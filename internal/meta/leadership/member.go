@@ -20,6 +20,8 @@ type Member struct {
 	nodeIDs    map[string]model.NodeID
 	Logger     *slog.Logger
 	State      *metastate.State
+	// LastID counts the identifiers that this process has issued as a leader. It outlasts a View, whose successor may have the same stamp.
+	LastID uint64
 }
 
 // NewMember returns a member with an empty state.

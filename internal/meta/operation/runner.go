@@ -22,7 +22,6 @@ type Runner struct {
 	nodes     *liveness.Tracker
 
 	running []*Operation
-	lastID  uint64
 }
 
 func NewRunner(view *leadership.View, proposals *proposal.Queue, nodes *liveness.Tracker) *Runner {
@@ -81,8 +80,8 @@ func (r *Runner) waitForState(isStored func() bool, done func(error)) {
 
 // NewReplyID returns an identifier that no earlier leader has used.
 func (r *Runner) NewReplyID() uint64 {
-	r.lastID++
-	return r.Stamp + r.lastID
+	r.LastID++
+	return r.Stamp + r.LastID
 }
 
 // AskNodes sends each node its message, and calls finish with the nodes that have not answered by timeout.

@@ -48,7 +48,7 @@ func (r *Registrar) AdvanceEpoch() {
 	reserved := r.State.Lineage.GetReservedEpoch()
 	switch {
 	case len(r.promises) == 0 && reserved.IsZero():
-	case !r.IsSettled() || slices.ContainsFunc(r.proposals.ListPendingCommands(), func(command *metastate.Command) bool { return command.Start != nil || command.Lineage != nil }):
+	case r.AwaitsContradiction() || slices.ContainsFunc(r.proposals.ListPendingCommands(), func(command *metastate.Command) bool { return command.Start != nil || command.Lineage != nil }):
 	case reserved.IsZero():
 		r.commits.ProposeLastEntry(&model.LeadershipStart{Kind: model.LeadershipEpochReservation})
 	case r.commits.IsConfirmed(r.State.Applied):

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -116,5 +117,28 @@ func TestDryRunDoesNotCountOnANodeThatCannotSyncTheEpoch(t *testing.T) {
 		s.Run(2 * fileCheckPeriod)
 		_, err := s.RunMetaRebuild(api.MetaRebuildRequest{DryRun: true})
 		require.ErrorContains(s.t, err, "the disks of "+getName(s.c)+" are damaged")
+	})
+}
+
+// The leader's components restart with its stamp. A reused grant would let the mark of one run judge the log of another.
+func TestRaisedEpochReusesNoGrant(t *testing.T) {
+	runMarkScript(t, func(s *scenario, _ *sim.Node) {
+		owners := make(map[model.GrantID]model.RunID)
+		for range 3 {
+			for _, stored := range s.GetState().Nodes {
+				for _, holder := range stored.GetMarkHolders() {
+					require.Equal(s.t, cmp.Or(owners[holder.Grant], stored.Address.Run), stored.Address.Run)
+					owners[holder.Grant] = stored.Address.Run
+				}
+			}
+			epoch := model.NewServiceEpoch(s.GetState().Applied.Epoch, 1)
+			s.c.ReceiveFromLeader(&wire.Task{Kind: wire.TaskDumpRecords, Name: wire.DumpWithLineage, Epoch: epoch})
+			s.waitUntil("the epoch is raised", func() bool { return s.GetState().Applied.Epoch.IsAfter(epoch) })
+			s.Run(time.Second)
+			s.stopNodes(s.Nodes...)
+			s.startNodes(s.Nodes...)
+			s.waitUntilHealthy()
+			s.waitForHolderCount(3)
+		}
 	})
 }

@@ -184,3 +184,9 @@
   replacement: 'false && start == 0'
   package: testing/incident
   test: TestCopyThatTheReportOfAForcedRebuildCoversStopsNothing
+- name: identifiers_outlast_a_view
+  file: meta/leadership/view.go
+  text: 'now := member.Driver.Now()'
+  replacement: 'member.LastID = 0; now := member.Driver.Now()'
+  package: testing/incident
+  test: TestRaisedEpochReusesNoGrant
