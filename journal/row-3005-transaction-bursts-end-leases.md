@@ -7,6 +7,7 @@ Found by an independent test of the data types on real processes.
 **Cause.** The event loop ran every transaction of a batch at once, for 10 to 15 ms each, before it read a heartbeat. Admission counts the bytes of requests, which were few.
 
 **Fix.** An iteration starts transactions for 20 ms. The others wait in the node's queue, after a pause of a quarter of the time taken. One that has waited for a second gets `TRYAGAIN`.
+That refusal first had the flag `Overloaded`, which an independent test showed to make a router refuse plain commands for the same node.
 
 **Cost.** Two readings of the clock for each run. Under such a burst, small transactions of other clients wait in the same queue.
 

@@ -15,7 +15,8 @@ const (
 	maxTransactionWait = time.Second
 )
 
-var busyLoopRefusal = wire.Response{Status: wire.StatusTryAgain, Overloaded: true, Detail: "the node is overloaded: transactions take all of its CPU time"}
+// busyLoopRefusal lacks wire.Response.Overloaded, which would shrink the client's window for plain commands too.
+var busyLoopRefusal = wire.Response{Status: wire.StatusTryAgain, Detail: "the node is overloaded: transactions take all of its CPU time"}
 
 // transactionQueue shares a node's event loop between transactions and the messages that keep its leases.
 type transactionQueue struct {
