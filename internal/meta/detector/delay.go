@@ -33,6 +33,10 @@ const (
 	repeatedPausePeriod = 30 * time.Second
 	// minLagDelay is the least delay of a lagging node.
 	minLagDelay = 10 * time.Millisecond
+	// A disk delay stays recent for slowSyncFactor times its length, up to maxSlowSyncMemory. A node whose syncs take seconds gets so
+	// few writes that all the last windows can lack a sample.
+	slowSyncFactor    = 4
+	maxSlowSyncMemory = time.Minute
 	// More than one slow node in overloadDivisor, outside a slow domain, is an overload of the cluster.
 	overloadDivisor = 8
 )
@@ -72,6 +76,8 @@ type delayHistory struct {
 	outlierDelays [historyLength]time.Duration
 	// recent holds the greater of the disk and link delays of each of the last windows, and recentLinks the link delay.
 	recent, recentLinks [historyLength]time.Duration
+	// slowSync is a disk delay that stays recent until slowSyncExpiry.
+	slowSync, slowSyncExpiry time.Duration
 	// pausedAt is the end of the last window with a pause that outlasted the lease, or 0.
 	pausedAt time.Duration
 }
@@ -121,6 +127,10 @@ func (d *Detector) addHeartbeatGap(node model.NodeID, gap time.Duration) {
 func (d *Detector) addDelays(node model.NodeID, report *wire.HealthReport) {
 	if samples := &d.nodes[node].delays.samples[signalDisk]; report.DiskDelay > 0 {
 		*samples = append(*samples, report.DiskDelay)
+		history, expiry := &d.nodes[node].delays, d.now+min(slowSyncFactor*report.DiskDelay, maxSlowSyncMemory)
+		if expiry > history.slowSyncExpiry && !d.IsImpaired(node) {
+			history.slowSync, history.slowSyncExpiry = report.DiskDelay, expiry
+		}
 	}
 	d.nodes[node].delays.loggedBytes += report.LoggedBytes
 	if d.window.roundTrips == nil {
@@ -199,8 +209,16 @@ func (d *Detector) isUsualDelay(found outlier) bool {
 	return found.delay <= usualDelayFactor*d.window.linkNoise
 }
 
-// GetRecentDelay returns the longest delay of node's disk or link in the last windows in which it was not impaired.
+// GetRecentDelay is getWindowDelay, or the delay of a slow sync that has not expired, if that is longer.
 func (d *Detector) GetRecentDelay(node model.NodeID) time.Duration {
+	if int(node) < len(d.nodes) && d.now < d.nodes[node].delays.slowSyncExpiry {
+		return max(d.getWindowDelay(node), d.nodes[node].delays.slowSync)
+	}
+	return d.getWindowDelay(node)
+}
+
+// getWindowDelay returns the longest delay of node's disk or link in the last windows in which it was not impaired.
+func (d *Detector) getWindowDelay(node model.NodeID) time.Duration {
 	if int(node) >= len(d.nodes) {
 		return 0
 	}
@@ -210,7 +228,7 @@ func (d *Detector) GetRecentDelay(node model.NodeID) time.Duration {
 // IsLagging reports whether node's disk or link has recently been far slower than those of the others. That is too little for a
 // verdict, which moves data, but enough for a choice that costs nothing to revert.
 func (d *Detector) IsLagging(node model.NodeID) bool {
-	return d.GetRecentDelay(node) > max(minLagDelay, noiseFactor*d.window.noise)
+	return d.getWindowDelay(node) > max(minLagDelay, noiseFactor*d.window.noise)
 }
 
 // outlier is a node whose delay in one window is far above the baseline.

@@ -314,8 +314,10 @@ func TestCopyOfARunningNodeEndsTheServiceOfItsWriteSet(t *testing.T) {
 
 		marks.fate = sim.Deliver
 		late := s.sendWrite(s.a)
+		s.Run(time.Second) // The primary refuses writes until its backups advance, which a confirmed mark would cause.
+		later := s.sendWrite(s.a)
 		s.requireOpeningAfterLastRead(committed.Key)
-		require.False(s.t, late.IsOK())
+		require.False(s.t, late.IsOK() || later.IsOK())
 	})
 }
 

@@ -10,3 +10,9 @@
   replacement: '!assembly.isAsking(from)'
   package: testing/incident
   test: TestAssemblyOnASlowLinkRequestsFewDuplicates
+- name: slow_sync_outlasts_the_windows
+  file: meta/detector/delay.go
+  text: 'd.now < d.nodes[node].delays.slowSyncExpiry'
+  replacement: 'false'
+  package: meta/detector
+  test: TestSlowSyncStaysRecentWithoutFurtherSamples
