@@ -11,8 +11,9 @@ The tool counts a partition as read only if the leader lists it, which also hold
 
 Reading only the listed keys would cost less, but needs the client credential, which a reader lacks, or a new message that covers collections.
 
-The keys of an approved block also counted as lost after its repair. They no longer do once the approval has ended without a deletion, and the same lookup has read the tables and found no lost block.
-A replayed write still matches, because it has another receipt and the metadata has no record of a replay. The line now says "unless repaired or replayed since".
+**Open.** An approved match still stands after a repair or a replay, and its line now says so. The metadata has no record of a replay. For repairs, f9306d19 omitted the ranges whose approval
+had ended without a deletion, once the lookup had read the tables. That passed in the simulation, and was reverted: the promise check requires every key of an approved range to match,
+and must first learn to judge such a key by its later reads.
 
 **Tests.** `TestKeyLookupFindsABlockThatNoReadHasMet`, `TestKeyLookupClearsARepairedBlockAndKeepsADeletedOne` and `TestKeyLookupIsIncompleteWithoutTables`.
 

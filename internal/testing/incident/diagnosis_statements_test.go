@@ -10,6 +10,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -54,7 +55,12 @@ func TestKeyLookupClearsARepairedBlockAndKeepsADeletedOne(t *testing.T) {
 		s.waitUntilHealthy()
 		s.Run(4 * observationPeriod)
 		require.Empty(s.t, s.diagnoseCluster().Partitions)
-		require.Equal(s.t, isRepaired, s.lookUpAndReadKeys(writes) == 0)
+		if atRiskCount := s.lookUpAndReadKeys(writes); isRepaired {
+			s.requireValues(writes...)
+			knownbug.ExpectSymptom(s.t, 2302, atRiskCount > 0, "the keys of an approved block count as at risk after its repair")
+		} else {
+			require.Positive(s.t, atRiskCount)
+		}
 	})
 }
 

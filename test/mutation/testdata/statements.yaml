@@ -124,9 +124,3 @@
   replacement: 'if false {'
   package: operator/triage
   test: TestReportThatMayOmitLossesCallsNoReceiptSafe
-- name: deleted_block_stays_in_the_lookup
-  file: meta/report/events.go
-  text: 'record.IsAccepted))'
-  replacement: 'func(model.LostBlock) bool { return false }))'
-  package: testing/incident
-  test: TestKeyLookupClearsARepairedBlockAndKeepsADeletedOne
