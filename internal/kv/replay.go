@@ -17,7 +17,7 @@ import (
 // The entry of a replay also puts these records for each of its keys. They are of model.TypeOutcome and never expire. A name is
 // model.ReservedKeyPart, the record's kind, the branch and a decree. A value is a list of 8-byte numbers.
 //
-//	recordLost    the lost decree     the decree of the resend, if that counts as the replay
+//	recordLost    the lost decree     the decree of the resend that counts as the replay, or 0; 1 for a log entry with Replay.HasGap
 //	recordOrigin  the entry's decree  the lost decree; 1 if the key was unchanged; the hash of each element name that includes a later write
 //	recordCopy    0                   the lost decree of the last counter that was copied from a checkpoint
 //	recordEntry   0                   the lowest lost decree that has been replayed from a log entry since the approval
@@ -125,7 +125,7 @@ func (r *replayRun) applyTransaction(scopeKey []byte) model.ReplayResult {
 	if r.view.Fail(err); r.view.GetError() != nil {
 		return model.ReplayFailedCommand
 	}
-	isRepeated := false
+	isRepeated, hadGap := false, false
 	for _, name := range names {
 		if r.keysByName[string(name)] == nil {
 			key := &replayedKey{name: name, Version: r.source.findKeyVersion(name)}
@@ -133,10 +133,15 @@ func (r *replayRun) applyTransaction(scopeKey []byte) model.ReplayResult {
 			key.isUnchanged = isEarlier && (origin == nil || origin[0] == 1)
 			r.keys, r.keysByName[string(name)] = append(r.keys, key), key
 			record := r.findRecord(name, recordLost, r.Decree)
-			if isRepeated = record.Exists || isRepeated; len(record.Value) >= 8 {
-				r.resendDecree = model.Decree(decodeNumbers(record.Value)[0])
+			isRepeated = record.Exists || isRepeated
+			if numbers := decodeNumbers(record.Value); len(numbers) >= 2 {
+				r.resendDecree, hadGap = model.Decree(numbers[0]), hadGap || numbers[1] == 1
 			}
 		}
+	}
+	// A copy also stands for the earlier lost writes of its keys, which the replay of its decree has skipped.
+	if hadGap && r.IsCopy {
+		return model.ReplayFollowsEntry
 	}
 	if isRepeated {
 		return model.ReplayRepeated
@@ -419,19 +424,23 @@ func (r *replayRun) addRecords(scopeKey []byte, result model.ReplayResult) {
 		value, _ := binary.Append(nil, binary.LittleEndian, numbers) // The type has a fixed size.
 		r.replayRecords.putRecord(model.Operation{Key: r.formatRecordKey(key.name, kind, decree), Value: value, Type: model.TypeOutcome})
 	}
+	var gapFlag uint64
+	if r.HasGap && !r.IsCopy {
+		gapFlag = 1
+	}
 	for _, key := range r.keys {
+		addRecord(key, recordLost, r.Decree, uint64(r.resendDecree), gapFlag)
 		if !key.isUnchanged && model.GetIncarnation(key.Type, key.Value) != 0 {
 			addRecord(key, recordMerge, 0, slices.Min(append(decodeNumbers(r.findRecord(key.name, recordMerge, 0).Value), uint64(r.Decree))))
 		}
 		origin := []uint64{uint64(r.Decree), 0}
 		if result == model.ReplayResent {
-			addRecord(key, recordLost, r.Decree, uint64(r.resendDecree))
 			if !r.findRecord(key.name, recordOrigin, r.resendDecree).Exists {
 				addRecord(key, recordOrigin, r.resendDecree, append(origin, key.mergedNames...)...)
 			}
 			continue
 		}
-		if addRecord(key, recordLost, r.Decree); key.isUnchanged {
+		if key.isUnchanged {
 			origin[1] = 1
 		}
 		if !r.IsCopy && !r.followsReplayedEntry(key) {

@@ -10,6 +10,7 @@ import (
 	"github.com/pinecrest-freight/salvor/client"
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
@@ -58,4 +59,15 @@ func TestReplayOfAStaleCopyBlocksNoLaterLostWrite(t *testing.T) {
 	outcomes := s.runReplay()
 	require.Equal(t, "applied applied changed_since ", outcomes["deleted"]+outcomes["assigned"]+outcomes["changed"])
 	require.Equal(t, "newer newer 0", s.runTransaction("", "GET {deleted}; GET {assigned}; EXISTS {changed}"))
+}
+
+func TestLostAssignmentOfAStringWhoseExpiryIsRenewed(t *testing.T) {
+	t.Parallel()
+	s := newLossScript(t)
+	s.runTransaction("k", "SET @s old")
+	s.killStaleCopy()
+	s.runTransaction("k", "SET @s new")
+	s.approveLoss()
+	s.runTransaction("k", "EXPIRE @s 9000")
+	knownbug.ExpectSymptom(t, 3307, s.runReplay()["k"]+s.runTransaction("k", "GET @s") == "changed_since old", "the expiry counts as a later write")
 }

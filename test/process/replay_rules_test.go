@@ -56,6 +56,10 @@ func TestPrimaryRefusesEachUnsafeReplay(t *testing.T) {
 	requireResult(model.ReplayApplied, "RPUSH events last", plain, model.Replay{Decree: 13, Guards: guards})
 	requireResult(model.ReplayApplied, "RPUSH events first", plain, model.Replay{Decree: 9, IsCopy: true, Guards: guards})
 	requireResult(model.ReplayFollowsEntry, "RPUSH events new", plain, model.Replay{Decree: 12, IsCopy: true, Guards: guards})
+	requireResult(model.ReplayApplied, "INCR partial", plain, model.Replay{Decree: 30, HasGap: true})
+	requireResult(model.ReplayRepeated, "INCR partial", plain, model.Replay{Decree: 30})
+	requireResult(model.ReplayFollowsEntry, "SET partial 101", plain, model.Replay{Decree: 30, IsCopy: true, CounterIndexes: []int{0}})
+	requireResult(model.ReplayRepeated, "RPUSH events last", plain, model.Replay{Decree: 13, IsCopy: true, Guards: guards})
 	// No later write supersedes the removal of a key that may hold older content.
 	runWrite := func(text string) model.Decree { return model.Decree(s.sendTransaction("", text).Receipt.Decree) }
 	since := runWrite("RPUSH kept a")

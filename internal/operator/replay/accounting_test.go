@@ -240,3 +240,24 @@ func TestTransactionWithAKeyInTheOnlyCopyOfALostBlock(t *testing.T) {
 	f.pages["0t"].Omitted = []api.KeyRange{{Start: api.Text("k1"), End: api.Text("k1")}}
 	knownbug.ExpectSymptom(t, 3303, slices.Equal([]string{"11 [k0]"}, f.listCopyStates(t)), "the readable part of the transaction is sent")
 }
+
+// A further disk may have the hidden write, and its record then has the effect of both.
+func TestEntryThatFollowsALostBlockIsWithheld(t *testing.T) {
+	f := newFixture(map[string]version{})
+	f.loss.BestCopy.Decree, f.loss.FirstDecree = 0, 1
+	history := []api.QuarantinedWrite{newWrite(lastBallot, 1, "set", "k0"), newWrite(lastBallot, 2, "set", "k0"), newWrite(lastBallot, 3, "set", "k1")}
+	f.addModelItem(history, modelItem{1, 3, true, []api.KeyRange{{Start: api.Text("k0"), End: api.Text("k0")}}})
+	require.Equal(t, []string{"2 [k0] undecidable", "3 [k1]"}, f.listCopyStates(t))
+}
+
+// Quadratic work would exceed the timeout of the tests.
+func TestManyLostWritesOfOneKeyAreCounted(t *testing.T) {
+	const writeCount = 300_000
+	f, entries := newFixture(map[string]version{}), make([]api.QuarantinedWrite, writeCount)
+	for index := range entries {
+		entries[index] = newWrite(lastBallot, model.Decree(11+index), "set", "key")
+	}
+	f.loss.LastDecree = 10 + writeCount
+	f.addItem(f.loss.LastDecree, entries...)
+	require.Len(t, f.runReplay(t, Options{}), writeCount)
+}

@@ -82,8 +82,8 @@ func (r *lossReplay) indexEntries(sorted []*candidate) {
 	for _, entry := range sorted {
 		r.entriesByKey[string(entry.Key)] = append(r.entriesByKey[string(entry.Key)], entry)
 	}
-	for _, entry := range sorted {
-		entry.versions = r.entriesByKey[string(entry.Key)]
+	for _, versions := range r.entriesByKey {
+		r.linkVersions(versions)
 	}
 }
 

@@ -67,8 +67,9 @@ func (r *lossReplay) orderVersions(checkpoints []*lostCheckpoint, versions, entr
 	if len(versions) > 0 {
 		slices.SortStableFunc(writes, func(a, b *candidate) int { return r.compareAge(b, a) })
 		newest = r.resolveOrder(writes)
+		r.linkVersions(writes)
 		for _, write := range writes {
-			if write.versions = writes; write != newest {
+			if write != newest {
 				write.outcome = OutcomeSuperseded
 			}
 		}
@@ -95,18 +96,20 @@ func (r *lossReplay) orderVersions(checkpoints []*lostCheckpoint, versions, entr
 // findSkippedWrite returns an older lost write that write may not supersede, or nil. A replay with the items of only some nodes has
 // skipped it for a still older one, if write is what that replay has stored.
 func (r *lossReplay) findSkippedWrite(write *candidate) *candidate {
-	for _, original := range write.versions {
-		if original.loss == write.loss || original.isInferred || !original.hasSameEffect(write) {
+	var skipped *candidate
+	hasNewerWrite := map[string]bool{}
+	for _, older := range write.versions {
+		if older.isInferred || r.compareAge(older, write) >= 0 {
 			continue
 		}
-		between := slices.DeleteFunc(slices.Clone(write.versions), func(other *candidate) bool {
-			return other.isInferred || r.compareAge(other, original) <= 0 || r.compareAge(other, write) >= 0
-		})
-		isNewestOfNode := func(node string) bool {
-			return !slices.ContainsFunc(between, func(other *candidate) bool { return slices.Contains(other.nodes, node) })
+		if skipped = cmp.Or(skipped, older); skipped.loss == write.loss || skipped.hasSameEffect(write) {
+			return nil
 		}
-		if len(between) > 0 && between[0].loss != write.loss && !between[0].hasSameEffect(write) && slices.ContainsFunc(original.nodes, isNewestOfNode) {
-			return between[0]
+		for _, node := range older.nodes {
+			if !hasNewerWrite[node] && older.loss != write.loss && older.hasSameEffect(write) {
+				return skipped
+			}
+			hasNewerWrite[node] = true
 		}
 	}
 	return nil

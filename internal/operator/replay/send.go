@@ -54,6 +54,14 @@ func (r *lossReplay) isForeign(write *candidate) bool {
 	return r.findLoss(func(loss *api.Loss) bool { return loss.IsForeign(write.order.Ballot, write.order.Decree) }) != nil
 }
 
+// linkVersions gives each of the lost writes of one key, which are sorted newest first, the list of them all.
+func (r *lossReplay) linkVersions(writes []*candidate) {
+	hasForeign := slices.ContainsFunc(writes, r.isForeign)
+	for _, write := range writes {
+		write.versions, write.hasForeignVersion = writes, hasForeign
+	}
+}
+
 // limitSince lowers write.since to the decree after which an approval of write has continued the history. The decrees of an item
 // set no such bound: a discarded branch may have used the same ones.
 func (r *lossReplay) limitSince(write *candidate) {
@@ -78,7 +86,7 @@ func (r *lossReplay) boundWrite(write *candidate) {
 	if best := write.loss.BestCopy; write.order.Ballot < best.Ballot && (write.since > best.Decree || write.loss.IsOpen()) {
 		write.isUncertain = true
 	}
-	write.hasForeignVersion = r.isForeign(write) || slices.ContainsFunc(write.versions, r.isForeign)
+	write.hasForeignVersion = write.hasForeignVersion || r.isForeign(write)
 }
 
 func (r *lossReplay) queueWrite(ctx context.Context, write candidate) error {

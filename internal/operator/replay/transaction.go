@@ -213,10 +213,12 @@ func (r *lossReplay) listTransactions(entries []*candidate, sources []*lostCheck
 			transactions = append(transactions, t)
 		}
 	}
-	for _, t := range transactions { // A lost block may have an earlier write of one of its keys.
-		t.request.Replay.HasGap = slices.ContainsFunc(sources, func(c *lostCheckpoint) bool {
+	for _, t := range transactions {
+		if slices.ContainsFunc(sources, func(c *lostCheckpoint) bool {
 			return slices.ContainsFunc(t.keys, func(key api.Text) bool { return api.ContainsKey(c.omitted, key) })
-		})
+		}) {
+			t.withholdTransaction(model.ReplayLookup, OutcomeUndecidable, "a lost block may have an earlier write of one of its keys")
+		}
 	}
 	slices.SortStableFunc(transactions, func(a, b *lostTransaction) int {
 		return cmp.Or(r.compareAge(&a.candidate, &b.candidate), cmp.Compare(a.order.Ballot, b.order.Ballot))

@@ -101,7 +101,7 @@ func (r *lossReplay) replayTransactions(ctx context.Context, transactions []*los
 			if r.DryRun && index > 0 { // Its input may be an effect of the earlier ones, which a dry run does not apply.
 				t.request.Replay.ResultHash = 0
 			}
-			t.request.Replay.HasGap = t.request.Replay.HasGap || slices.ContainsFunc(t.keys, func(key api.Text) bool { return gaps[string(key)] })
+			t.request.Replay.HasGap = slices.ContainsFunc(t.keys, func(key api.Text) bool { return gaps[string(key)] })
 			results, err := r.sendTransaction(ctx, t, r.DryRun)
 			reportMutex.Lock()
 			for _, result := range results {

@@ -12,7 +12,7 @@
   test: TestSavedReportToleratesAnUnlistedBallotOnlyOfAnOmittedBranch
 - name: lineage_foreign_write_is_not_replayed
   file: operator/replay/send.go
-  text: 'r.isForeign(write) || slices.ContainsFunc(write.versions, r.isForeign)'
+  text: 'write.hasForeignVersion || r.isForeign(write)'
   replacement: 'false'
   package: operator/replay
   test: TestWriteOfAnotherBranchIsNeverReplayed

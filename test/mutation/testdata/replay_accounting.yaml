@@ -82,3 +82,9 @@
   replacement: 'false &&'
   package: ../test/process
   test: TestLostTransactionsAreReplayedOnceOrListed
+- name: entry_after_a_gap_settles_no_copy
+  file: kv/replay.go
+  text: 'hadGap && r.IsCopy'
+  replacement: 'hadGap && false'
+  package: ../test/process
+  test: TestPrimaryRefusesEachUnsafeReplay
