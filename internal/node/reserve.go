@@ -3,6 +3,7 @@ package node
 import (
 	"math"
 
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
 
@@ -47,6 +48,20 @@ type reserveState struct {
 func getMergeReserve(tableBytes int64, replicaCount int) int64 {
 	share := tableBytes / reserveTableDivisor
 	return max(share+min(share, stepReserve), tableBytes/int64(reserveReplicaDivisor*max(replicaCount, 1)))
+}
+
+// getBacklogReserve returns the space that the largest full merge of a member needs, if that may exceed mergeReserve. A full merge
+// stores the newer runs twice until its last step. Once writes have outrun the merges by more than the free space, none can ever finish.
+func (n *Node) getBacklogReserve(mergeReserve int64) (size int64) {
+	if n.reserve.freeBytes > 2*n.env.Tables.Store.GetCompleteBytes() {
+		return 0
+	}
+	for _, r := range n.replicas {
+		if manifest := r.GetManifest(); r.GetRole().IsMember() && 2*manifest.GetSize() > mergeReserve {
+			size = max(size, table.GetNewerSize(manifest))
+		}
+	}
+	return size + min(size/2, stepReserve)
 }
 
 // tableUsage describes the tables of a node.
@@ -103,7 +118,7 @@ func (n *Node) fitToFreeSpace(unflushedBytes int64) (unflushedLimit int64) {
 	stats := n.env.Tables.GetStats()
 	usage := tableUsage{tableBytes: stats.TableBytes, replicaCount: len(n.replicas)}
 	mergeReserve := getMergeReserve(usage.tableBytes, usage.replicaCount)
-	reserve := mergeReserve + logSize/reserveLogDivisor
+	reserve := max(mergeReserve, n.getBacklogReserve(mergeReserve)) + logSize/reserveLogDivisor
 	required := reserve + unflushedBytes
 	if state.freeBytes < 2*required {
 		usage.uninstalledBytes, usage.garbageBytes = n.sumUninstalledBytes(), n.sumGarbageBytes()

@@ -21,6 +21,7 @@ type mergeState struct {
 	unfinished *table.FullMerge
 	garbage    garbageState
 	rewrites   rewriteState
+	backlog    backlogState
 	pins       []pin
 	// nearlyFullUntil is nearlyFullDuration after a member was last full.
 	nearlyFullUntil time.Duration

@@ -73,7 +73,7 @@ func (r *Replica) CheckSpace() wire.Response {
 	switch member := r.FindFullMember(); {
 	case member != "":
 		return wire.Response{Status: wire.StatusReadOnly, Detail: "the disk of " + member + " is full; delete keys, or add disk space"}
-	case !r.env.Tables.Merges.AdmitsWrites(r.partition, r.env.Now()):
+	case !r.env.Tables.Merges.AdmitsWrites(r.partition, r.env.Now()) || r.primary != nil && r.primary.checkpoints.IsMergeOutrun(r.GetMemorySize()):
 		return wire.Response{Status: wire.StatusTryAgain, Overloaded: true, Detail: "the node is overloaded: its merges lag, and disk space is low"}
 	default:
 		return wire.Response{}

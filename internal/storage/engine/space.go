@@ -55,6 +55,15 @@ func (e *Engine) HasSpaceForMerge(size int64) bool {
 	return size+min(size, margin) <= available
 }
 
+// IsMerging reports whether a compaction is writing tables.
+func (e *Engine) IsMerging() bool { return e.space.mergeSize > 0 }
+
+// HasSpaceForGrowth reports whether the tables can grow by size, and leave the space of a step and its margin. It is cheap enough
+// for each write.
+func (e *Engine) HasSpaceForGrowth(size int64) bool {
+	return size+min(size/2, 2*minMergeMargin) <= e.getFreeSize()
+}
+
 // HasSpaceForFullMerge reports whether a full merge of manifest could still start once addedSize more bytes are in use.
 func (e *Engine) HasSpaceForFullMerge(manifest *model.Manifest, addedSize int64) bool {
 	if full := e.Store.StartFullMerge(manifest); full != nil {

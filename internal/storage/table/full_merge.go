@@ -28,6 +28,8 @@ type FullMerge struct {
 	lower string
 	// fileSize is the usual size of a step, and stepSize that of the next one.
 	fileSize, stepSize int64
+	// oldestSize and newerSize are the sizes of the oldest run and of the others at the start.
+	oldestSize, newerSize int64
 }
 
 // StartFullMerge returns nil if manifest has no file.
@@ -38,6 +40,7 @@ func (s *Store) StartFullMerge(manifest *model.Manifest) *FullMerge {
 	oldest := listOldestFiles(manifest.Files)
 	size := min(max(joinRuns(groupRuns(oldest, nil)).size/stepCount, s.minStepSize), maxStepSize)
 	full := &FullMerge{files: manifest.Files, remaining: oldest, through: manifest.Files[0].Through, fileSize: size, stepSize: size}
+	full.oldestSize, full.newerSize = sumSizes(oldest), manifest.GetSize()-sumSizes(oldest)
 	for _, gap := range manifest.Gaps {
 		full.gaps = append(full.gaps, gap.Lost)
 	}
@@ -104,6 +107,17 @@ func (f *FullMerge) countStepInputs() int {
 func (f *FullMerge) EstimateStepSize() int64 {
 	share := float64(sumSizes(f.remaining[:f.countStepInputs()])) / float64(sumSizes(f.merged)+sumSizes(f.remaining))
 	return int64(share * float64(sumSizes(f.ListFiles())))
+}
+
+// EstimateMergeGrowth returns by how much the full merges of manifest enlarge its oldest run before they free the newer ones, if no
+// record is garbage. f, which may be nil, is the last unfinished one.
+func (f *FullMerge) EstimateMergeGrowth(manifest *model.Manifest) int64 {
+	if !f.AppliesTo(manifest) {
+		return GetNewerSize(manifest)
+	}
+	remainingShare := min(float64(sumSizes(f.remaining))/float64(f.oldestSize), 1)
+	// The flushes since its start need their space only after it has freed its own inputs.
+	return max(int64(remainingShare*float64(f.newerSize)), manifest.GetSize()-sumSizes(f.files)-f.newerSize)
 }
 
 // NewStep is NewMerge for the next step of full, which applies to manifest. The result permits no AddGap.

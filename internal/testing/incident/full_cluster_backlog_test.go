@@ -1,0 +1,84 @@
+package incident
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/tools/history"
+	"github.com/pinecrest-freight/salvor/internal/wire"
+)
+
+// fillClusterWithoutC leaves one run on full disks, which the absent node c pins. It returns the number of keys.
+func (s *scenario) fillClusterWithoutC() int {
+	keyCount := s.fillCluster()
+	s.RouteRequest(wire.OperationDelete, formatFillingKey(0))
+	s.Run(waitTimeout)
+	s.dropReplica(s.c)
+	return keyCount
+}
+
+func TestDeletesFreeAFullClusterWhileANodeIsDown(t *testing.T) {
+	runScript(t, smallDiskOptions, func(s *scenario) {
+		keyCount := s.fillClusterWithoutC()
+		fullSize := s.getManifest().GetSize()
+		for index := range keyCount * 15 / 100 {
+			s.pollUntil(time.Minute, "the key is deleted", func() bool { return s.RouteRequest(wire.OperationDelete, formatFillingKey(index)).IsOK() })
+		}
+		s.pollUntil(time.Minute, "a merge has freed space", func() bool { return s.getManifest().GetSize() < fullSize*95/100 })
+		s.waitUntilValueIsAccepted()
+	})
+}
+
+func TestExpiriesFreeAFullClusterWhileANodeIsDown(t *testing.T) {
+	runScript(t, smallDiskOptions, func(s *scenario) {
+		const timeToLive = 2 * time.Minute
+		for index := range s.fillClusterWithoutC() / 4 {
+			s.pollUntil(time.Minute, "the expiry is set", func() bool {
+				return s.requestWith(history.Arguments{TTL: timeToLive}, wire.OperationExpire, formatFillingKey(index)).IsOK()
+			})
+		}
+		s.Run(timeToLive)
+		s.waitUntilValueIsAccepted()
+	})
+}
+
+// A lost block keeps the oldest run from being merged while the disks fill. Its merge must still fit once that block is approved.
+func TestDelayedMergeKeepsItsSpace(t *testing.T) {
+	runScript(t, smallDiskOptions, func(s *scenario) {
+		s.writeTable(400)
+		s.loseBlock(0)
+		keyCount := s.fillCluster()
+		freeBytes, err := s.a.Disk.FS().GetFreeBytes()
+		require.NoError(s.t, err)
+		require.Greater(s.t, freeBytes, table.GetNewerSize(s.getManifest()))
+
+		s.approveLostBlocks()
+		s.pollUntil(time.Minute, "the merge has made room for values", func() bool { return s.Put(formatFillingKey(keyCount)).IsOK() })
+	})
+}
+
+// The followers get no output of the first large merge. Only the disk of the primary is small, so no node refuses values for its reserve.
+func TestValuesWaitForAMergeThatWouldLoseItsSpace(t *testing.T) {
+	runScript(t, smallDiskOptions, func(s *scenario) {
+		s.SetValueSize(fillingValueSize)
+		interceptMessages(s, s.a.Address(), anyAddress, sim.Drop, func(reply *wire.BlockReply) bool { return reply.Background })
+		s.a.Disk.SetFreeBytes(new(int64(2 * smallDiskSize)))
+		var refusal *sim.Call
+		for index := 0; refusal == nil; index++ {
+			require.Less(s.t, index, 2*maxFillingKeyCount)
+			if call := s.Request(s.a.ID, wire.OperationSet, formatFillingKey(index)); !call.IsOK() {
+				refusal = call
+			}
+		}
+		require.Contains(s.t, refusal.Response.Detail, "its merges lag")
+		freeBytes, err := s.a.Disk.FS().GetFreeBytes()
+		require.NoError(s.t, err)
+		require.Greater(s.t, freeBytes, table.GetNewerSize(s.getManifest()))
+		s.restoreNetwork()
+		s.waitUntilValueIsAccepted()
+	})
+}
