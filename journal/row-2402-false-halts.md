@@ -11,7 +11,7 @@
 | One node has another cluster's `metadata` directory | Nothing in it named its cluster | From cluster version 5 the catalog names the cluster and its bootstrap, and the node is refused | `TestHeldLogOfAnotherClusterHaltsNothing`, `TestDirectoryOfAnotherOwnerIsRefused` |
 | A tolerated node returns after an approval and a repeated proof | The proof ended the forced rebuild's excuse, and could not insert the leaderships that it had missed | That proof is refused | `TestNodeOfAMissedLeadershipDoesNotHaltARepeatedRebuild` |
 
-The oracle of the rollback schedules has no exception any more.
+The oracle of the rollback schedules has no exception any more. `TestPromiseSchedules` fences one node repeatedly amid the random faults, and permits no halt.
 
 **Options for the first case.**
 

@@ -13,5 +13,5 @@
 **Open.** No fix was tried for these, which lose no write. `TestIntactDiskThatAProofHasNotHeardStaysAWitness` and `TestRepeatedRebuildProvesNodesThatJoinedInAnotherOrder` mark them.
 
 - A disk that a proof has not heard starts a new generation if it has run since the run that the proven log names. A registration shows only the last run. To show more, it would have to prove that the
-  omitted entries changed no copy, and a refused clone would have to forget those runs. The rollback schedules meet the case without a foreign revision in about 1 of 2,000 seeds.
+  omitted entries changed no copy, and a refused clone would have to forget those runs.
 - A forced rebuild numbers the nodes that it has not heard of in the order of the cluster file. A repetition cannot use a log with other numbers.

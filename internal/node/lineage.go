@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
@@ -30,34 +29,62 @@ func (n *Node) syncServiceEpoch(epoch model.ServiceEpoch, done func()) {
 		done()
 		return
 	}
-	if n.identity.phase == phaseCompleting {
-		// No service can complete the earlier run's registration now. The new run continues that run, if it was registered.
-		n.storeRegistration()
-	}
-	if n.identity.phase == phaseStoring {
-		replicaHost{n}.RunAfter(TickInterval/10, func() { n.syncServiceEpoch(epoch, done) })
-		return
-	}
 	if previous := n.identity.current.ServiceEpoch; previous != epoch {
-		n.identity.promises = append(n.identity.promises, epochPromise{epoch, previous})
+		if n.identity.previousEpochs == nil {
+			n.identity.previousEpochs = make(map[model.ServiceEpoch]model.ServiceEpoch)
+		}
+		n.identity.previousEpochs[epoch] = previous
 	}
-	n.identity.current.ServiceEpoch = epoch
-	n.writeIdentity(done)
+	n.storeServiceEpoch(epoch, func() { n.syncServiceEpoch(epoch, done) }, done)
 }
 
-// epochPromise is a call of syncServiceEpoch that has raised the identity's epoch from previous to epoch.
-type epochPromise struct{ epoch, previous model.ServiceEpoch }
+// storeServiceEpoch writes epoch to the identity file, and calls done. If that must wait for the run's identity, it changes no epoch
+// and later calls repeat.
+func (n *Node) storeServiceEpoch(epoch model.ServiceEpoch, repeat, done func()) {
+	state := &n.identity
+	switch {
+	case state.phase == phaseStoring:
+		replicaHost{n}.RunAfter(TickInterval/10, repeat)
+	case state.phase != phaseCompleting:
+		state.current.ServiceEpoch = epoch
+		n.writeIdentity(done)
+	case n.IsReadOnly() || state.stored.Version != formatVersion:
+		n.storeRegistration()
+		repeat()
+	default:
+		// The file keeps naming the earlier run, whose registration may be unknown to the service that continues. If this run took
+		// its place, the disk would no longer show its registered run to that service.
+		stored := state.stored
+		stored.ServiceEpoch, state.phase = epoch, phaseStoring
+		var err error
+		n.driver.Go(func() { err = storeIdentity(n.options.FS, &stored, stored.Definition) }, func() {
+			if n.exited {
+				return
+			}
+			if state.phase = phaseCompleting; err != nil {
+				n.storeRegistration() // It handles a full disk, and ends the run after any other error.
+				repeat()
+				return
+			}
+			state.stored.ServiceEpoch, state.current.ServiceEpoch = epoch, epoch
+			done()
+		})
+	}
+}
 
 // withdrawServiceEpoch accepts the epoch again that this run had before it synced epoch, unless it has since accepted another one.
 // It calls done once that is durable.
 func (n *Node) withdrawServiceEpoch(epoch model.ServiceEpoch, done func()) {
-	index := slices.IndexFunc(n.identity.promises, func(promise epochPromise) bool { return promise.epoch == epoch })
-	if index < 0 || n.identity.current.ServiceEpoch != epoch {
+	previous, isKnown := n.identity.previousEpochs[epoch]
+	if n.identity.phase == phaseStoring { // The promise may be on its way to the disk.
+		replicaHost{n}.RunAfter(TickInterval/10, func() { n.withdrawServiceEpoch(epoch, done) })
+		return
+	}
+	if !isKnown || n.identity.current.ServiceEpoch != epoch {
 		done()
 		return
 	}
-	n.identity.current.ServiceEpoch = n.identity.promises[index].previous
-	n.writeIdentity(done)
+	n.storeServiceEpoch(previous, func() { n.withdrawServiceEpoch(epoch, done) }, done)
 }
 
 // getNewestRevision returns the newest revision that the disk or the run has applied.

@@ -39,8 +39,8 @@ type identityState struct {
 	isStored bool
 	// isUnconfirmed is set from the start of an unstored run until the metadata service has stored isStored.
 	isUnconfirmed bool
-	// promises lists the epochs that this run has synced for rebuilds.
-	promises []epochPromise
+	// previousEpochs maps each epoch that this run has synced for a rebuild to the one that it has replaced.
+	previousEpochs map[model.ServiceEpoch]model.ServiceEpoch
 }
 
 func (s *identityState) noteRevision(revision model.Revision) {

@@ -142,3 +142,21 @@ func TestRaisedEpochReusesNoGrant(t *testing.T) {
 		}
 	})
 }
+
+// c has stored a run that no service has registered, and its next run is fenced.
+func TestFenceBeforeARegistrationKeepsTheGeneration(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 4}, func(s *scenario) {
+		generation := s.getGeneration(s.c)
+		s.DeposeLeader(0)
+		for range 2 {
+			s.c.Kill()
+			s.c.Start()
+			s.Run(quietPeriod)
+		}
+		s.requestDump(s.c, model.NewServiceEpoch(s.GetState().Applied.Epoch, 1))
+		s.Release()
+		s.ElectLeader()
+		s.waitUntil("c has a lease", s.c.HasLease)
+		require.Equal(s.t, generation, s.getGeneration(s.c))
+	})
+}

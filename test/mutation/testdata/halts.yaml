@@ -190,3 +190,9 @@
   replacement: 'member.LastID = 0; now := member.Driver.Now()'
   package: testing/incident
   test: TestRaisedEpochReusesNoGrant
+- name: fence_keeps_the_stored_run
+  file: node/lineage.go
+  text: 'n.IsReadOnly() || state.stored.Version != formatVersion'
+  replacement: 'true'
+  package: testing/incident
+  test: TestFenceBeforeARegistrationKeepsTheGeneration

@@ -62,8 +62,8 @@
   file: meta/reconstruction/proof.go
   text: 'isKnown && index >= 0 &&'
   replacement: 'isKnown && index < -1 &&'
-  package: testing/incident
-  test: TestRebuildKeepsTheGenerationsOfNodesThatRestartedWithoutAService
+  package: meta/reconstruction
+  test: TestProofRegistersTheRunThatADiskContinues
 - name: rebuild_refuses_two_bootstraps
   file: meta/reconstruction/evidence.go
   text: 'len(namesByOrigin) > 1'
