@@ -8,7 +8,8 @@ Found by an independent test of the data types on real processes.
 
 **Fix.** An iteration starts transactions for 20 ms. The others wait in the node's queue, after a pause of a quarter of the time taken. One that has waited for a second gets `TRYAGAIN`.
 That refusal first had the flag `Overloaded`, which an independent test showed to make a router refuse plain commands for the same node.
+Without it, retried writes were in the queue at their timeouts, and ended `UNKNOWN`. So a write is refused at once unless its timeout is twice the age of the queue's first element.
 
 **Cost.** Two readings of the clock for each run. Under such a burst, small transactions of other clients wait in the same queue.
 
-**Test.** `TestBurstOfTransactionsYieldsTheEventLoop`, with a clock that advances during each run.
+**Test.** `TestBurstOfTransactionsYieldsTheEventLoop`, with a clock that advances during each run, and `TestWriteThatWouldTimeOutInTheQueueIsRefusedAtOnce`.

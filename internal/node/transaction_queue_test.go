@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -28,4 +29,19 @@ func TestBurstOfTransactionsYieldsTheEventLoop(t *testing.T) {
 		driver.runUntilIdle()
 		require.Equal(t, expectedIDs, driver.responseIDs)
 	}
+}
+
+func TestWriteThatWouldTimeOutInTheQueueIsRefusedAtOnce(t *testing.T) {
+	request := wire.Request{Operation: wire.OperationQuery, Key: []byte("d"), Value: model.Append(nil, &model.Transaction{Commands: [][][]byte{{[]byte("PING")}}})}
+	driver := startPrimary(t)
+	driver.clockStep = time.Millisecond
+	driver.node.HandleRequests(1, &wire.RequestBatch{Requests: slices.Repeat([]wire.Request{request}, 30)})
+	driver.elapsed += 300 * time.Millisecond
+	request.Operation, request.Write.Writer, request.Deadline = wire.OperationTransaction, 1, model.Deadline{Ballot: 1, Time: int64(time.Hour)}
+	short, long := request, request
+	short.ID, short.Write.Sequence, short.TimeoutMilliseconds = 1, 1, 400
+	long.ID, long.Write.Sequence, long.TimeoutMilliseconds = 2, 2, 4000
+	driver.node.HandleRequests(1, &wire.RequestBatch{Requests: []wire.Request{short, long}})
+	driver.node.Flush()
+	require.Equal(t, append(make([]uint64, 20), short.ID), driver.responseIDs)
 }

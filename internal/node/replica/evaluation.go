@@ -11,6 +11,10 @@ import (
 // evaluateWrite continues advanceWrite for a write whose entry depends on the state.
 func (r *Replica) evaluateWrite(write *waitingWrite) {
 	if write.HasTransaction() && r.env.transactions.isBusy() {
+		if r.env.transactions.mayOutlast(r.env.Now(), write.timesOutAt) {
+			r.refuseWrite(write, busyLoopRefusal)
+			return
+		}
 		waiting := *write
 		r.env.queueTransaction(func(isLate bool) {
 			if isLate {

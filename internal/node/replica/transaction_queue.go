@@ -38,6 +38,11 @@ func (q *transactionQueue) isBusy() bool {
 	return !q.isResuming && (len(q.waiting) > 0 || q.usedTime >= transactionTimeSlice)
 }
 
+// mayOutlast reports whether the wait of a new transaction may end too close to timesOutAt, so that a write would end as unknown.
+func (q *transactionQueue) mayOutlast(now, timesOutAt time.Duration) bool {
+	return len(q.waiting) > 0 && timesOutAt-now < 2*(now-q.waiting[0].queuedAt)
+}
+
 func (e *Environment) queueTransaction(resume func(isLate bool)) {
 	e.transactions.waiting = append(e.transactions.waiting, waitingTransaction{e.Now(), resume})
 }
