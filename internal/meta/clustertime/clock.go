@@ -41,8 +41,10 @@ type Clock struct {
 	aheadCount int
 	// jump is how far the wall clocks have jumped from offset, or 0. Their later readings count without it.
 	jump time.Duration
-	// isCorroborated is set once two votes have been within Tolerance of an agreed offset. The median of three need not be near another.
+	// isCorroborated is set once an agreed offset continues the former leader's, has had two votes within Tolerance, or has lasted for
+	// minStableCount updates. The median of three need not be near another vote.
 	isCorroborated bool
+	agreedCount    int
 }
 
 // NoteCommitted keeps the clock running from committed, whatever the wall clocks show later.
@@ -132,5 +134,8 @@ func (c *Clock) Update(votes []Offset, own Offset) {
 	case c.aheadCount >= maxAheadCount:
 		c.offset, c.aheadCount = max(upper, min(own, c.offset-maxDriftStep)), 0
 	}
-	c.isCorroborated = c.isCorroborated || c.isAgreed && countCloseVotes(votes, c.offset+c.jump) >= 2
+	if c.isAgreed {
+		c.agreedCount++
+		c.isCorroborated = c.isCorroborated || c.jump != 0 || countCloseVotes(votes, c.offset+c.jump) >= 2 || c.agreedCount >= minStableCount
+	}
 }

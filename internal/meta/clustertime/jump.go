@@ -13,6 +13,9 @@ import (
 // maxFollowedStep exceeds what Tolerance and a late reading can add to one update.
 const maxFollowedStep = 3 * time.Second
 
+// minStableCount is the number of updates after which a median counts as the time, although no other vote is close to it.
+const minStableCount = 30
+
 // measureJump returns how far the medians lower and upper have jumped from offset. previous is the last result.
 func measureJump(offset Offset, previous time.Duration, lower, upper Offset) time.Duration {
 	getDistance := func(from Offset) time.Duration { return min(max(from, lower), upper) - from }

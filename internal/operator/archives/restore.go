@@ -10,6 +10,7 @@ import (
 
 const (
 	causeArchiveEnd     = "its archive ends there, and later writes are unknown"
+	causeUnorderedWrite = "its next write may be from before the clocks jumped back, or from after that time"
 	causeVoidCheckpoint = "its only checkpoint has a write that an approval abandoned, which --allow-gaps restores too"
 )
 
@@ -34,7 +35,7 @@ func (s *Source) PlanRestoreWithClocks(maxTime int64, clocks Clocks) (*api.Resto
 	if err != nil {
 		return nil, nil, err
 	}
-	entryTime, side, err := clocks.selectEntryTime(maxTime, jumps)
+	selection, err := clocks.selectEntryTime(maxTime, jumps, lastUploads.GetWallTime())
 	if err != nil {
 		return nil, nil, err
 	}
@@ -43,7 +44,7 @@ func (s *Source) PlanRestoreWithClocks(maxTime int64, clocks Clocks) (*api.Resto
 			gaps[partition] = listGaps(partition, nil, damage, lastUploads)
 			return nil
 		}
-		plan, err := s.planPartition(partition, index, entryTime, side, lastUploads)
+		plan, err := s.planPartition(partition, index, selection, lastUploads)
 		if request.Partitions[partition].Position = plan.point.Position; index.GetRecord() != nil {
 			request.Partitions[partition].Record = model.Append(nil, index.GetRecord())
 		}
@@ -51,7 +52,7 @@ func (s *Source) PlanRestoreWithClocks(maxTime int64, clocks Clocks) (*api.Resto
 		return err
 	})
 	if completeAt := slices.Min(completeTimes); completeAt != 0 {
-		request.CompleteUntil = convertTime(completeAt + (maxTime - entryTime))
+		request.CompleteUntil = convertTime(completeAt + (maxTime - selection.entryTime))
 	}
 	if err == nil { // A key of a restored entry may have expired since the first reading.
 		lastUploads, err = s.archive.ReadLastUploads(s.NodeCount)
@@ -71,9 +72,9 @@ type partitionPlan struct {
 }
 
 func (s *Source) planPartition(
-	partition model.PartitionID, index *archive.Index, maxTime int64, side archive.StepSide, lastUploads archive.LastUploads,
+	partition model.PartitionID, index *archive.Index, selection timeSelection, lastUploads archive.LastUploads,
 ) (partitionPlan, error) {
-	plan, err := selectPoint(partition, index, maxTime, side, lastUploads)
+	plan, err := selectPoint(partition, index, selection, lastUploads)
 	if record := index.GetRecord(); err != nil || len(plan.gaps) == 0 || record == nil || len(record.LostEntries) == 0 {
 		return plan, err
 	}
@@ -81,7 +82,7 @@ func (s *Source) planPartition(
 	if index, err = s.fallback.ReadIndex(partition, index.GetRecord()); err != nil {
 		return plan, err
 	}
-	fallback, err := selectPoint(partition, index, maxTime, side, lastUploads)
+	fallback, err := selectPoint(partition, index, selection, lastUploads)
 	if fallback.point.Position.Decree <= plan.point.Position.Decree {
 		return plan, err
 	}
@@ -92,7 +93,8 @@ func (s *Source) planPartition(
 	return fallback, err
 }
 
-func selectPoint(partition model.PartitionID, index *archive.Index, maxTime int64, side archive.StepSide, lastUploads archive.LastUploads) (partitionPlan, error) {
+func selectPoint(partition model.PartitionID, index *archive.Index, selection timeSelection, lastUploads archive.LastUploads) (partitionPlan, error) {
+	maxTime, side := selection.entryTime, selection.side
 	cut, err := index.LocateTime(maxTime, side)
 	if err != nil {
 		return partitionPlan{}, err
@@ -111,6 +113,8 @@ func selectPoint(partition model.PartitionID, index *archive.Index, maxTime int6
 	switch ranges := index.ListRanges(); {
 	case !found && len(ranges) > 0:
 		gaps, completeAt = []Gap{{Partition: partition, To: convertTime(ranges[0].First.Time)}}, 0
+	case selection.mayPrecede(cut):
+		gaps, completeAt = append(gaps, Gap{Partition: partition, From: convertTime(point.Time), To: convertTime(cut.NextTime), Cause: causeUnorderedWrite}), point.Time
 	case len(gaps) > 0 && gaps[0].To != nil:
 		completeAt = point.Time
 	case len(gaps) == 0 && maxTime != archive.Latest && maxTime > completeAt:

@@ -1,25 +1,37 @@
 package archive
 
-import "time"
+import "slices"
 
-// JumpMarkerInterval is the time after which a writer replaces its ClockJump by a longer one.
-const JumpMarkerInterval = 5 * time.Second
-
-// jumpSlack exceeds JumpMarkerInterval and the pause of an idle node, and the delay with which a node learns of a jump.
-const jumpSlack = int64(20 * time.Second)
+// JumpSlack, in nanoseconds, exceeds the pause between the batches of an idle node, and the delay with which a node learns of a jump.
+const JumpSlack = int64(20e9)
 
 // ClockJump states that the wall clocks were Size nanoseconds ahead of the times of entries from First to Last. Either may have been
 // right. Its writer deletes it if the clocks return.
 type ClockJump struct {
 	Node              uint64
 	First, Last, Size int64
+	// ConfirmationCount is 1 if the times of the node's entries followed the wall clocks after Last, and otherwise 0.
+	ConfirmationCount uint64
 }
 
 func (ClockJump) getKind() string { return ".jump" }
 
-// Covers reports whether the time of an entry is within the jump.
-func (j ClockJump) Covers(entryTime int64) bool {
-	return j.First-jumpSlack <= entryTime && entryTime <= j.Last+jumpSlack
+// Join returns the period that j and the markers of other nodes for the same jump describe. The first confirmation ends it: a
+// node that is cut off from the metadata service does not learn of that.
+func (j ClockJump) Join(all []ClockJump) ClockJump {
+	joined := j
+	var confirmations []int64
+	for _, other := range all {
+		if max(other.Size-j.Size, j.Size-other.Size) <= clockTolerance && other.First <= j.Last+JumpSlack && j.First <= other.Last+JumpSlack {
+			if joined.First, joined.Last = min(joined.First, other.First), max(joined.Last, other.Last); other.ConfirmationCount > 0 {
+				confirmations = append(confirmations, other.Last)
+			}
+		}
+	}
+	if len(confirmations) > 0 {
+		joined.Last, joined.ConfirmationCount = slices.Min(confirmations), 1
+	}
+	return joined
 }
 
 func (a *Archive) getClockDirectory() string { return a.cluster + "/clocks" }

@@ -1,6 +1,8 @@
 package incident
 
 import (
+	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -124,7 +126,7 @@ func TestRestoreAsksAboutATimeAtWhichTheClusterIgnoredItsClocks(t *testing.T) {
 		}
 		history.writes = append(history.writes, s.writeKey())
 		require.NoError(s.t, s.SyncArchive())
-		require.LessOrEqual(s.t, len(s.listObjects(".jump")), 2*len(s.Nodes))
+		require.LessOrEqual(s.t, len(s.listObjects(".jump")), 3*len(s.Nodes))
 		for _, probe := range history.probes {
 			_, _, err := s.openArchive().PlanRestore(probe.time)
 			require.ErrorContains(s.t, err, "--clock-step")
@@ -133,5 +135,94 @@ func TestRestoreAsksAboutATimeAtWhichTheClusterIgnoredItsClocks(t *testing.T) {
 			require.Empty(s.t, gaps)
 			require.True(s.t, history.isExact(probe, request.Partitions[0].Position), "after %d writes", probe.writeCount)
 		}
+	})
+}
+
+// The cluster starts with wrong clocks, which are corrected. Whatever ends the jump, a restore to any time since the correction has exactly
+// the earlier writes with --clock-step after, or names a gap. Without the flag it may also be refused.
+func TestRestoreAroundTheEndOfAnIgnoredJumpIsExactOrRefused(t *testing.T) {
+	endings := map[string]func(*scenario, time.Duration){
+		"confirmation": (*scenario).confirmClockJump,
+		"restart":      func(s *scenario, _ time.Duration) { s.restartWithShiftedClocks(0) },
+		"loss":         nil,
+	}
+	clockErrors := map[string]time.Duration{"hour ahead": time.Hour, "hour behind": -time.Hour, "seconds ahead": 10 * time.Second, "seconds behind": -10 * time.Second}
+	for name, endJump := range endings {
+		t.Run(name, func(t *testing.T) {
+			runVariants(t, sim.Options{Configure: configureArchive}, clockErrors, func(s *scenario, clockError time.Duration) {
+				random, history := rand.New(rand.NewPCG(s.seed, uint64(clockError))), &clockHistory{}
+				appendWrites := func(count int) {
+					for range count {
+						history.writes = append(history.writes, s.writeKey())
+						s.Run(4 * time.Second)
+						history.probes = append(history.probes, restoreProbe{s.GetTrueWallTime(), len(history.writes)})
+						s.Run(4*time.Second + time.Duration(random.IntN(5))*time.Second)
+					}
+				}
+				s.restartWithShiftedClocks(clockError)
+				s.Run(observationPeriod)
+				s.ShiftAllWallClocks(-clockError)
+				appendWrites(3)
+				if endJump != nil {
+					endJump(s, -clockError)
+					s.Run(4 * time.Second)
+					history.probes = append(history.probes, restoreProbe{s.GetTrueWallTime(), len(history.writes)})
+					s.Run(4 * time.Second)
+					appendWrites(random.IntN(4))
+				}
+				require.NoError(s.t, s.SyncArchive())
+
+				for _, probe := range history.probes {
+					for _, side := range []archive.StepSide{"", archive.AfterStep} {
+						request, gaps, err := s.openArchive().PlanRestoreWithClocks(probe.time, archives.Clocks{StepSide: side})
+						if side == "" && errors.As(err, new(*archives.ClockError)) {
+							continue
+						}
+						require.NoError(s.t, err)
+						require.True(s.t, len(gaps) > 0 || history.isExact(probe, request.Partitions[0].Position), "after %d writes, side %q", probe.writeCount, side)
+						// After a jump back, the time of a batch may be on either scale, so it does not always show a partition to be complete.
+						require.True(s.t, len(gaps) == 0 || clockError > 0, "a needless gap after %d writes: %v", probe.writeCount, gaps)
+					}
+				}
+				for _, side := range []archive.StepSide{"", archive.AfterStep} {
+					_, gaps, err := s.openArchive().PlanRestoreWithClocks(s.GetTrueWallTime()+int64(5*time.Minute), archives.Clocks{StepSide: side})
+					require.True(s.t, err != nil || len(gaps) > 0, "a time after the end of the archive, side %q", side)
+				}
+			})
+		})
+	}
+}
+
+func TestCorrectionOfUnequalJumpsAfterAnElectionDeletesNothing(t *testing.T) {
+	variants := map[string]time.Duration{"back": -24 * time.Hour, "ahead": 24 * time.Hour}
+	runVariants(t, sim.Options{}, variants, func(s *scenario, offset time.Duration) {
+		write := s.writeExpiringKey(time.Hour)
+		s.Run(observationPeriod)
+		s.a.ShiftWallClock(offset)
+		s.b.ShiftWallClock(offset + 10*time.Second)
+		s.Run(observationPeriod)
+		s.DeposeLeader(0)
+		s.ElectLeader()
+		s.waitForCondition(api.ConditionClockJumped, api.SubjectCluster)
+		s.a.ShiftWallClock(-offset)
+		s.b.ShiftWallClock(-offset - 10*time.Second)
+		s.Run(observationPeriod)
+		s.requireValues(write)
+		require.False(s.t, s.hasClockCondition())
+	})
+}
+
+func TestJumpOfClocksThatAreSecondsApartDeletesNothing(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		write := s.writeExpiringKey(time.Hour)
+		s.a.ShiftWallClock(-5 * time.Second)
+		s.b.ShiftWallClock(5 * time.Second)
+		s.Run(observationPeriod)
+		s.DeposeLeader(0)
+		s.ElectLeader()
+		s.Run(agreementWaitDuration)
+		s.ShiftAllWallClocks(year)
+		s.Run(observationPeriod)
+		s.requireValues(write)
 	})
 }

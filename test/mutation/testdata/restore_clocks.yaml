@@ -60,8 +60,8 @@
   test: TestApprovalUnderClocksThatAreBehindIsListedSinceItsWrites
 - name: ignored_jump_is_marked_in_the_archive
   file: node/archiver/clock_jumps.go
-  text: 'return a.archive.PutClockJump(marker)'
-  replacement: 'return nil'
+  text: 'err = a.archive.PutClockJump(due[index])'
+  replacement: 'err = nil'
   package: testing/incident
   test: TestRestoreAsksAboutATimeAtWhichTheClusterIgnoredItsClocks
 - name: confirmed_jump_keeps_its_markers
@@ -70,3 +70,33 @@
   replacement: 'false && isConfirmed'
   package: testing/incident
   test: TestRestoreAsksAboutATimeAtWhichTheClusterIgnoredItsClocks
+- name: inherited_jump_is_measured_again
+  file: meta/clustertime/clock.go
+  text: '|| c.jump != 0 ||'
+  replacement: '||'
+  package: testing/incident
+  test: TestCorrectionOfUnequalJumpsAfterAnElectionDeletesNothing
+- name: stable_median_is_held
+  file: meta/clustertime/clock.go
+  text: 'c.agreedCount >= minStableCount'
+  replacement: 'false'
+  package: testing/incident
+  test: TestJumpOfClocksThatAreSecondsApartDeletesNothing
+- name: time_after_a_jump_is_not_converted
+  file: operator/archives/clocks.go
+  text: 'keptTime > jump.Last && !isUnended'
+  replacement: 'keptTime > last && !isUnended'
+  package: testing/incident
+  test: TestRestoreAroundTheEndOfAnIgnoredJumpIsExactOrRefused
+- name: time_after_an_unended_jump_is_converted
+  file: operator/archives/clocks.go
+  text: 'jump.ConfirmationCount == 0 && jump.First <= lastUploadTime'
+  replacement: 'false && jump.First <= lastUploadTime'
+  package: testing/incident
+  test: TestRestoreAroundTheEndOfAnIgnoredJumpIsExactOrRefused
+- name: writes_before_a_step_precede_a_time_after_it
+  file: storage/archive/timeline.go
+  text: 'sample.time <= maxTime || precedesStep'
+  replacement: 'sample.time <= maxTime || precedesStep && false'
+  package: testing/incident
+  test: TestRestoreAroundTheEndOfAnIgnoredJumpIsExactOrRefused
