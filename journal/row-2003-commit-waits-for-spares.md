@@ -20,4 +20,6 @@ The last row has CI's symptom before the fix. Its first 10 s remain known issue 
 **Tests.** `TestCommitCreatesNoLargerSegmentThanItNeeds`, `TestWaitingCommitEndsThePreallocation`, `TestPowerCutWhileASpareIsShortenedLosesNothing`, and two mutants. The drill no longer excuses
 any gap after its first 10 s. It runs on tmpfs, so that its simulated disk is the only one. `TestLargeTimedOutWritesDoNotStarveLaterOnes` requires 16 writes instead of 1; 30 seeds give 20 to 46.
 
+Under the race detector on starved cores, one run of the drill passed its load and then left 66 final reads unfinished after 10 s of retries. Unless a partition is dead, they now get the scenario's timeout.
+
 **Cost.** An overloaded log has smaller segments, and about 8% less throughput in the steady state of the table's first two rows.

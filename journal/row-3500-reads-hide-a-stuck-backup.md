@@ -1,6 +1,6 @@
 # Steady reads kept a partition from committing
 
-**Found by** repeating the drill `chaos` under the race detector, with random delays in every sync. One of about 60 runs failed. CI had refused that drill once, after a similar time, and its message was lost.
+**Found by** repeating the drill `chaos` under the race detector, with random delays in every sync. Two of 12 runs failed in which all syncs also stalled for 2 s in every 7, and none of about 100 with other delays. CI had refused that drill once, after a similar time, and its message was lost.
 
 **Symptom.** After a metadata outage in which one backup had a full disk, one partition acknowledged no write for 66 s. It recovered 1 s after the load had stopped.
 
@@ -9,6 +9,6 @@ progress, and the echo of a read's check counted as progress. Reads need such ch
 
 **Fix.** An echo counts only if the follower has prepared as much as the primary.
 
-**Test.** `TestReadsDoNotHideABackupThatLacksEntries`, and the mutant `read_check_is_no_progress_of_entries`.
+**Test.** `TestReadsDoNotHideABackupThatLacksEntries`, and the mutant `read_check_is_no_progress_of_entries`. With the fix, 30 of 30 runs with those stalls passed.
 
 **Cost.** None measured. Under reads, a stalled backup is now suspected as early as without them.

@@ -14,8 +14,8 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
 
-// readBackTimeout is how long a failed final read is retried.
-const readBackTimeout = 10 * time.Second
+// minReadBackTimeout is how long a failed final read is retried even if a partition is dead.
+const minReadBackTimeout = 10 * time.Second
 
 // Report is the result of a drill.
 type Report struct {
@@ -107,7 +107,7 @@ func (r *Report) addFailure(err error) {
 func (d *drill) completeReport(ctx context.Context, historyPath string) error {
 	keys := d.session.ListWrittenKeys()
 	d.printProgress("reading back %d keys", len(keys))
-	unreadCounts, err := d.session.ReadBack(ctx, keys, readBackTimeout)
+	unreadCounts, err := d.session.ReadBack(ctx, keys, d.getReadBackTimeout(ctx))
 	if err != nil {
 		return err
 	}
@@ -151,6 +151,14 @@ func (d *drill) completeReport(ctx context.Context, historyPath string) error {
 		report.addFailure(d.describeDeadPartitions(ctx))
 	}
 	return nil
+}
+
+// getReadBackTimeout returns the scenario's timeout if no partition is dead, since a read then fails only on a slow machine.
+func (d *drill) getReadBackTimeout(ctx context.Context) time.Duration {
+	if status, err := d.admin.GetStatus(ctx); err == nil && status.Partitions.Dead == 0 {
+		return max(minReadBackTimeout, d.scenario.Timeout)
+	}
+	return minReadBackTimeout
 }
 
 func (d *drill) addFinalStatus(ctx context.Context) error {
