@@ -9,6 +9,6 @@ progress, and the echo of a read's check counted as progress. Reads need such ch
 
 **Fix.** An echo counts only if the follower has prepared as much as the primary.
 
-**Test.** `TestReadsDoNotHideABackupThatLacksEntries`, and the mutant `read_check_is_no_progress_of_entries`. With the fix, 30 of 30 runs with those stalls passed.
+**Test.** `TestReadsDoNotHideABackupThatLacksEntries`, and the mutant `read_check_is_no_progress_of_entries`. With the fix, 35 of 35 runs with those stalls passed.
 
 **Cost.** None measured. Under reads, a stalled backup is now suspected as early as without them.
