@@ -9,7 +9,7 @@ type Link [2]string
 func NewLink(first, second string) Link { return Link{min(first, second), max(first, second)} }
 
 // String returns the link as reports show it.
-func (l Link) String() string { return l[0] + " and " + l[1] }
+func (l Link) String() string { return l[0] + "<->" + l[1] }
 
 // AddFailedLinks adds to FailedLinks those of links that it lacks.
 func (c *StopCheck) AddFailedLinks(links []Link) {

@@ -93,7 +93,7 @@ const (
 	HolderPingVersion ClusterVersion = 5
 	// MissedSealVersion permits Record.MissedSeals.
 	MissedSealVersion ClusterVersion = 5
-	// LinkCheckVersion permits wire.Fence.ProbedPeers, and with it wire.FenceReply.ReachedPeers.
+	// LinkCheckVersion permits wire.Fence.ProbedPeers and ProbedMembers, and with them the fields of the reply.
 	LinkCheckVersion ClusterVersion = 5
 	// AwaitedCopyVersion permits Evidence.Awaited and wire.Assignment.DownNodes.
 	AwaitedCopyVersion ClusterVersion = 5

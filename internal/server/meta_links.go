@@ -59,6 +59,7 @@ type metaLinks struct {
 	hasLeader atomic.Bool
 	heardAt   time.Duration
 	probedAt  time.Duration
+	checks    []memberLinkCheck
 }
 
 // start counts the links as background work, so that a stopping node waits until its last heartbeat is written.
@@ -108,7 +109,11 @@ func (m *metaLinks) serveLink(ctx context.Context, link *metaLink, conn *transpo
 			m.selectLeader(nil)
 		} else if link == m.leader {
 			m.heardAt = m.server.Now()
-			m.server.node.HandleMetaMessage(message)
+			if fence, isFence := message.(*wire.Fence); isFence && len(fence.ProbedMembers) > 0 {
+				m.startLinkCheck(fence)
+			} else {
+				m.server.node.HandleMetaMessage(message)
+			}
 		}
 	})
 	m.server.run(func() {
@@ -157,6 +162,7 @@ func (m *metaLinks) send(message wire.Message) {
 // tick writes to the idle connections while the leader is silent. A member whose machine has rebooted
 // answers with a reset, and is then dialled again.
 func (m *metaLinks) tick() {
+	m.finishLinkChecks()
 	if m.server.Now()-m.heardAt < metaSilenceTimeout {
 		return
 	}

@@ -7,18 +7,22 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/meta"
 )
 
-// checkStop is meta.Leader.CheckStop. If this member is a target, the remaining voters must also be able to elect its successor.
+// checkStop is meta.Leader.CheckStop. If this member is a target, the remaining voters must also be able to elect its successor,
+// and the nodes must reach them.
 func (s *metaServer) checkStop(leader *meta.Leader, request *api.Request, done func(api.StopCheck, error)) {
 	leader.CheckStop(request.Nodes, func(check api.StopCheck, err error) {
-		if err != nil || check.LosesQuorum || len(check.RemainingVoters) < 2 || slices.Contains(check.RemainingVoters, s.name) {
+		if err != nil || check.LosesQuorum || len(check.RemainingVoters) == 0 || slices.Contains(check.RemainingVoters, s.name) {
 			done(check, err)
 			return
 		}
 		quorumSize := s.cluster.WithMetas(s.metas).GetQuorumSize()
 		var unreached map[string][]string
 		s.Go(func() { unreached = s.member.CheckLinks(check.RemainingVoters) }, func() {
-			addMemberLinks(&check, unreached, quorumSize)
-			done(check, nil)
+			if addMemberLinks(&check, unreached, quorumSize); s.service.GetLeader() == leader {
+				leader.CheckMemberLinks(request.Nodes, check, done)
+			} else {
+				done(check, meta.ErrNotLeader)
+			}
 		})
 	})
 }

@@ -108,9 +108,11 @@ type Fence struct {
 	Epoch model.ServiceEpoch
 	// ProbedPeers, in a survey without items, asks for a round trip to each of these nodes. It needs model.LinkCheckVersion.
 	ProbedPeers []model.NodeID
+	// ProbedMembers asks the same for these metadata members, instead of ProbedPeers.
+	ProbedMembers []string
 }
 
-// LinkCheckTimeout is how long a node waits for the echoes of Fence.ProbedPeers.
+// LinkCheckTimeout is how long a node waits for the answers of Fence.ProbedPeers or Fence.ProbedMembers.
 const LinkCheckTimeout = time.Second
 
 // FenceReply answers a Fence once its promises are durable.
@@ -122,4 +124,6 @@ type FenceReply struct {
 	HasUnreadFiles bool
 	// ReachedPeers lists those of Fence.ProbedPeers that have answered.
 	ReachedPeers []model.NodeID
+	// ReachedMembers lists those of Fence.ProbedMembers that have answered.
+	ReachedMembers []string
 }

@@ -547,8 +547,8 @@ func (z *CommitReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Fence) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
@@ -587,6 +587,10 @@ func (z *Fence) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ProbedPeers", za0002)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ProbedMembers)))
+	for za0003 := range z.ProbedMembers {
+		o = msgp.AppendString(o, z.ProbedMembers[za0003])
 	}
 	return
 }
@@ -700,6 +704,27 @@ func (z *Fence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ProbedMembers")
+			return
+		}
+		if cap(z.ProbedMembers) >= int(zb0005) {
+			z.ProbedMembers = (z.ProbedMembers)[:zb0005]
+		} else {
+			z.ProbedMembers = make([]string, zb0005)
+		}
+		for za0003 := range z.ProbedMembers {
+			z.ProbedMembers[za0003], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ProbedMembers", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -721,6 +746,10 @@ func (z *Fence) Msgsize() (s int) {
 	s += z.Epoch.Msgsize() + msgp.ArrayHeaderSize
 	for za0002 := range z.ProbedPeers {
 		s += z.ProbedPeers[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.ProbedMembers {
+		s += msgp.StringPrefixSize + len(z.ProbedMembers[za0003])
 	}
 	return
 }
@@ -802,8 +831,8 @@ func (z *FenceItem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FenceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
@@ -826,6 +855,10 @@ func (z *FenceReply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ReachedPeers", za0002)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReachedMembers)))
+	for za0003 := range z.ReachedMembers {
+		o = msgp.AppendString(o, z.ReachedMembers[za0003])
 	}
 	return
 }
@@ -905,6 +938,27 @@ func (z *FenceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReachedMembers")
+			return
+		}
+		if cap(z.ReachedMembers) >= int(zb0004) {
+			z.ReachedMembers = (z.ReachedMembers)[:zb0004]
+		} else {
+			z.ReachedMembers = make([]string, zb0004)
+		}
+		for za0003 := range z.ReachedMembers {
+			z.ReachedMembers[za0003], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReachedMembers", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -926,6 +980,10 @@ func (z *FenceReply) Msgsize() (s int) {
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0002 := range z.ReachedPeers {
 		s += z.ReachedPeers[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.ReachedMembers {
+		s += msgp.StringPrefixSize + len(z.ReachedMembers[za0003])
 	}
 	return
 }

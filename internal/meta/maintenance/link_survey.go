@@ -64,3 +64,31 @@ func (s *linkSurvey) listFailedLinks(nodes []model.NodeID, getName func(model.No
 	}
 	return failed, hasWorkingLink
 }
+
+// CheckMemberLinks makes check fail unless each live node outside targets reaches all of check.RemainingVoters. Any of them may
+// become the leader, and a node that does not reach the leader loses its roles.
+func (h *Handler) CheckMemberLinks(targets []string, check api.StopCheck, done func(api.StopCheck, error)) {
+	stopped, _, err := h.expandTargets(targets)
+	if err != nil || !h.State.Definition.HasVersion(model.LinkCheckVersion) {
+		done(check, err)
+		return
+	}
+	var asked []model.NodeID
+	for _, session := range h.nodes.ListSessions() {
+		if session.IsLive() && len(session.ListPartitions()) > 0 && !slices.Contains(stopped, h.GetNodeName(session.GetNode())) {
+			asked = append(asked, session.GetNode())
+		}
+	}
+	id := h.operations.NewReplyID()
+	h.operations.AskNodes(id, asked, func(node model.NodeID) wire.Message {
+		request := h.operations.NewSurvey(node, id, nil)
+		request.ProbedMembers = check.RemainingVoters
+		return request
+	}, diagnosis.SurveyTimeout+wire.LinkCheckTimeout, func(node model.NodeID, message wire.Message) {
+		for _, voter := range check.RemainingVoters {
+			if reply, isSurveyReply := message.(*wire.FenceReply); isSurveyReply && !slices.Contains(reply.ReachedMembers, voter) {
+				check.OK, check.FailedLinks = false, append(check.FailedLinks, api.NewLink(voter, h.GetNodeName(node)))
+			}
+		}
+	}, func(_ []model.NodeID, err error) { done(check, err) })
+}

@@ -124,3 +124,15 @@
   replacement: 'if false {'
   package: operator/triage
   test: TestReportThatMayOmitLossesCallsNoReceiptSafe
+- name: stop_of_the_leader_needs_the_links_of_its_successors
+  file: meta/maintenance/link_survey.go
+  text: '!slices.Contains(reply.ReachedMembers, voter)'
+  replacement: 'reply == nil'
+  package: testing/incident
+  test: TestLeaderIsNotSafeToStopWhileANodeMissesASuccessor
+- name: idle_link_proves_nothing
+  file: server/member_link_check.go
+  text: ' && link.heardAt >= c.startedAt'
+  replacement: ''
+  package: server
+  test: TestNodeReportsOnlyMembersThatAnsweredAfterTheRequest
