@@ -131,10 +131,10 @@ func (n *Node) answerLineageTask(task *wire.Task) bool {
 	case task.Kind != wire.TaskReadArchivedLineages:
 		return false
 	case n.getOwnArchive() != nil:
-		own := n.getOwnArchive()
+		own, isDirectory := n.getOwnArchive(), n.archive.url.IsDirectory()
 		n.driver.Go(func() {
 			var err error
-			if reply.ArchivedLineages, err = own.ReadLineages(); err != nil {
+			if reply.ArchivedLineages, err = own.ReadAllLineages(isDirectory); err != nil {
 				reply.Error = err.Error()
 			}
 		}, func() { n.driver.SendMeta(reply) })

@@ -29,8 +29,9 @@ type archiveSurvey struct {
 	isOptional bool
 	startedAt  time.Duration
 	// unasked names the readers that have no request yet. The next ones get theirs at askAt, or once pending is empty.
-	unasked []string
-	askAt   time.Duration
+	unasked   []string
+	askAt     time.Duration
+	batchSize int
 	// pending has the connection of each unanswered request, by name.
 	pending map[string]uint64
 	// isRead is set once a node has answered without an error. failure is the first error.
@@ -51,7 +52,9 @@ func (e *evidence) newArchiveSurvey(network Network, now time.Duration) *archive
 			s.unasked = append(s.unasked, held.name)
 		}
 	}
-	s.isRead = len(s.unasked) == 0
+	if s.isRead, s.batchSize = len(s.unasked) == 0, archiveReaderCount; definition.Settings.Archive.IsDirectory() {
+		s.batchSize = len(s.unasked) // Each node may see another directory under that path.
+	}
 	return s
 }
 
@@ -62,10 +65,10 @@ func (s *archiveSurvey) handleReply(name string, message wire.Message) bool {
 		return false
 	}
 	delete(s.pending, name)
-	if reply.Error != "" {
+	if s.lineages = append(s.lineages, reply.ArchivedLineages...); reply.Error != "" {
 		s.failure = cmp.Or(s.failure, fmt.Sprintf("%s: %s", name, reply.Error))
 	} else {
-		s.isRead, s.lineages = true, append(s.lineages, reply.ArchivedLineages...)
+		s.isRead = true
 	}
 	return true
 }
@@ -74,7 +77,7 @@ func (s *archiveSurvey) handleReply(name string, message wire.Message) bool {
 func (s *archiveSurvey) advance(now time.Duration) (isComplete bool, err error) {
 	connections, elapsed := s.network.GetConnections(), now-s.startedAt
 	if !s.isRead && (len(s.pending) == 0 || now >= s.askAt) {
-		count := min(archiveReaderCount, len(s.unasked))
+		count := min(s.batchSize, len(s.unasked))
 		for _, name := range s.unasked[:count] {
 			s.pending[name] = 0
 		}
@@ -87,7 +90,7 @@ func (s *archiveSurvey) advance(now time.Duration) (isComplete bool, err error) 
 		}
 	}
 	switch {
-	case elapsed >= archiveReadTimeout && (len(s.lineages) > 0 || s.isOptional):
+	case elapsed >= archiveReadTimeout && (s.isRead && len(s.lineages) > 0 || s.isOptional):
 		return true, nil
 	case len(s.pending) > 0 && elapsed < archiveRefusalTimeout:
 		return false, nil

@@ -95,3 +95,36 @@ func TestProvenRebuildNeedsNoArchive(t *testing.T) {
 		require.True(s.t, s.rebuildMetadata().Proven)
 	})
 }
+
+func TestForcedRebuildTakesNoEmptyMountPointOrDamageForAnEmptyArchive(t *testing.T) {
+	// Each variant returns its repair.
+	variants := map[string]func(*scenario) (repair func()){
+		"missing mounts": func(s *scenario) func() {
+			s.unmountStore(s.c)
+			s.killNodes(s.c)
+			s.c.Start()
+			return func() {
+				s.unmountStore()
+				s.killNodes(s.c)
+				s.c.Start()
+			}
+		},
+		"damaged lineage": func(s *scenario) func() {
+			names := s.listObjects(".lineage")
+			require.Len(s.t, names, 1)
+			content := slices.Clone(s.Store.GetContent(names[0]))
+			s.CorruptObject(names[0])
+			return func() { s.Store.SetContent(names[0], content) }
+		},
+	}
+	runVariants(t, directoryStoreOptions, variants, func(s *scenario, hideArchive func(*scenario) func()) {
+		writes := s.loseArchivedLeadership()
+		repair := hideArchive(s)
+		s.Run(time.Second)
+		_, err := s.RunMetaRebuild(api.MetaRebuildRequest{Force: true})
+		require.ErrorIs(s.t, err, api.ErrArchiveUnread)
+		repair()
+		s.restoreService()
+		s.requireValues(writes...)
+	})
+}

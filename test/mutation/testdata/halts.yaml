@@ -54,7 +54,7 @@
   test: TestForcedRebuildAsksForABranchAndKeepsIt
 - name: forced_rebuild_awaits_the_archive
   file: meta/reconstruction/archived_lineages.go
-  text: '(len(s.lineages) > 0 || s.isOptional)'
+  text: '(s.isRead && len(s.lineages) > 0 || s.isOptional)'
   replacement: 'true'
   package: testing/incident
   test: TestForcedRebuildDoesNotSkipTheArchive
@@ -196,3 +196,15 @@
   replacement: 'true'
   package: testing/incident
   test: TestFenceBeforeARegistrationKeepsTheGeneration
+- name: empty_mount_point_is_no_empty_archive
+  file: storage/archive/all_lineages.go
+  text: '|| !isDirectory {'
+  replacement: '|| true {'
+  package: testing/incident
+  test: TestForcedRebuildTakesNoEmptyMountPointOrDamageForAnEmptyArchive
+- name: damaged_lineage_is_no_empty_archive
+  file: storage/archive/all_lineages.go
+  text: 'len(lineages) < len(objects)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestForcedRebuildTakesNoEmptyMountPointOrDamageForAnEmptyArchive
