@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -35,7 +36,11 @@ func (s *stream) getCursor() wire.ArchiveCursor {
 func (a *Archiver) trimBacklog(replicas []*replica.Replica) {
 	now, hasItem := a.env.Now(), map[model.PartitionID]bool{}
 	for _, item := range a.backlog.ListItems() {
-		hasItem[item.Partition] = true
+		if isItemVoid(&item, replicas) {
+			a.backlog.RemoveItem(&item)
+		} else {
+			hasItem[item.Partition] = true
+		}
 	}
 	requests := map[model.NodeID][]model.PartitionID{}
 	for _, r := range replicas {
@@ -57,6 +62,19 @@ func (a *Archiver) trimBacklog(replicas []*replica.Replica) {
 	}
 	// One flush can release a whole memory table.
 	a.backlog.LimitSize(2*a.getBufferLimit(), func(partition model.PartitionID) bool { return a.byPartition[partition] != nil })
+}
+
+// isItemVoid reports whether a seal excludes every entry of item. A server's cursor passes those only with its next write.
+// replicas is sorted by partition.
+func isItemVoid(item *replica.ReleasedEntries, replicas []*replica.Replica) bool {
+	index, isFound := slices.BinarySearchFunc(replicas, item.Partition, func(r *replica.Replica, partition model.PartitionID) int {
+		return cmp.Compare(r.GetPartition(), partition)
+	})
+	if !isFound || replicas[index].GetRecord() == nil {
+		return false
+	}
+	record := replicas[index].GetRecord()
+	return !slices.ContainsFunc(item.Entries, func(entry model.Entry) bool { return !record.IsVoid(entry.Position()) })
 }
 
 func (a *Archiver) exchangesCursors() bool {

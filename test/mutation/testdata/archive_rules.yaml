@@ -46,3 +46,9 @@
   replacement: ''
   package: testing/incident
   test: TestApprovalReachesTheArchiveWithOrWithoutAServer
+- name: sync_awaits_no_void_entry
+  file: node/archiver/backlog.go
+  text: 'if isItemVoid(&item, replicas) {'
+  replacement: 'if false {'
+  package: testing/incident
+  test: TestSyncDoesNotAwaitAbandonedEntries
