@@ -185,8 +185,9 @@ func TestRestoreAroundTheEndOfAnIgnoredJumpIsExactOrRefused(t *testing.T) {
 					}
 				}
 				for _, side := range []archive.StepSide{"", archive.AfterStep} {
-					_, gaps, err := s.openArchive().PlanRestoreWithClocks(s.GetTrueWallTime()+int64(5*time.Minute), archives.Clocks{StepSide: side})
+					request, gaps, err := s.openArchive().PlanRestoreWithClocks(s.GetTrueWallTime()+int64(5*time.Minute), archives.Clocks{StepSide: side})
 					require.True(s.t, err != nil || len(gaps) > 0, "a time after the end of the archive, side %q", side)
+					require.True(s.t, err != nil || history.isExact(restoreProbe{writeCount: len(history.writes)}, request.Partitions[0].Position))
 				}
 			})
 		})
