@@ -7,6 +7,8 @@
 **Fix.** The forced rebuild stores its definition. The repetition merges three: that one, the proven log's and the running service's, and the operator's later change wins a conflict. It also takes
 the proven cluster version, and a restore that was missed. Each proven record carries its partition's history, donations, earlier deletions and pages.
 
+An independent test of the merge stored a lease of the proven log above an isolation timeout of the operator's. Both then stay as they are (`TestMergedDefinitionKeepsTheLeaseWithinTheIsolationTimeout`).
+
 **Rejected.** Replacing the definition with the proven one. That reverts what an operator has set since, which is the same bug.
 
 **Test.** `TestRepeatedRebuildRestoresWhatTheForcedOneHasMissed`.

@@ -29,4 +29,4 @@ Each of the two entries restarts the leader's components. A fence of the former 
 after an approval proves nothing if the forced one has missed an election.
 
 **What remains.** The service still halts if an interrupted rebuild has fenced a quorum, or if a node has stored its first entry. Either may belong to a service that has confirmed entries.
-`meta rebuild` ends that halt. A foreign directory that was written below cluster version 5 has no owner, and cannot be told from the node's own.
+`meta rebuild` ends that halt, [if need be with `--keep`](row-3102-abandoned-rebuild-displaces-a-proof.md). A foreign directory that was written below cluster version 5 has no owner, and cannot be told from the node's own.

@@ -63,6 +63,8 @@ const (
 	UnheardEmptyDisk UnheardCause = "empty_disk"
 	UnheardOtherDisk UnheardCause = "other_disk"
 	UnheardDiskFault UnheardCause = "disk_fault"
+	// UnheardOtherBranch is that of a node with entries of an unconfirmed rebuild that MetaRebuildRequest.Keep discards.
+	UnheardOtherBranch UnheardCause = "other_branch"
 )
 
 // unheardFormats takes the names of the nodes with each cause.
@@ -75,6 +77,7 @@ var unheardFormats = []struct {
 	{UnheardEmptyDisk, "the data directories of %s are empty (check their mounts)"},
 	{UnheardOtherDisk, "the disks of %s are not those of their last runs, or have lost writes"},
 	{UnheardDiskFault, "the disks of %s are damaged, full or unreadable"},
+	{UnheardOtherBranch, "--keep discards the branch of %s"},
 }
 
 // UnheardNode is a node that does not count toward a proof.

@@ -39,6 +39,23 @@ func (e *evidence) mayKeep(lineage *model.Lineage) bool {
 	return e.Request.Keep == "" || continuesLineage(lineage, &e.findDisk(e.Request.Keep).Lineage)
 }
 
+// omitUnconfirmedEpochs returns the evidence without the disks that have entries of a higher epoch than the node in Request.Keep,
+// or nil if there is none or one knows such an entry to be confirmed. A proof from it equals one for which those nodes are down.
+func (e *evidence) omitUnconfirmedEpochs() *evidence {
+	kept := e.findDisk(e.Request.Keep)
+	if kept == nil {
+		return nil
+	}
+	epoch, rest := kept.Lineage.GetEpoch(), *e
+	rest.disks = slices.DeleteFunc(slices.Clone(e.disks), func(held *disk) bool { return held.Disk.GetEntryEpoch().IsAfter(epoch) })
+	if len(rest.disks) == len(e.disks) || slices.ContainsFunc(e.disks, func(held *disk) bool {
+		return model.GetLaterRevision(held.Disk.Confirmed, held.listing.Confirmed).Epoch.IsAfter(epoch)
+	}) {
+		return nil
+	}
+	return &rest
+}
+
 // checkBranches refuses the rebuild with result if the operator must select its branch.
 func (e *evidence) checkBranches(result *proof) error {
 	states := e.listFetchedStates()
@@ -52,7 +69,12 @@ func (e *evidence) checkBranches(result *proof) error {
 		return state.Applied == selected.lineage.GetEnd() &&
 			!slices.ContainsFunc(state.Partitions, func(partition metastate.Partition) bool { return !partition.Record.IsSuspended() })
 	})
-	if selected.fork == nil && (isUnapproved || selected.opened.Contains(e.State.Confirmed)) {
+	// A rebuild that the selected one has not heard may have followed it, and no repetition reads the log of that epoch.
+	hasOtherEpoch := slices.ContainsFunc(e.disks, func(held *disk) bool {
+		epoch := held.Disk.Confirmed.Epoch
+		return !epoch.IsZero() && !slices.ContainsFunc(listLeaderships(&selected.lineage), func(own model.Leadership) bool { return own.Epoch == epoch })
+	})
+	if selected.fork == nil && !hasOtherEpoch && (isUnapproved || selected.opened.Contains(e.State.Confirmed)) {
 		return nil
 	}
 	return e.checkBranchChoice(selected.lineage)

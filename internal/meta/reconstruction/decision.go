@@ -66,12 +66,16 @@ func (e *evidence) decide(epoch model.ServiceEpoch) (*Decision, error) {
 	} else if e.isRepetition() {
 		return e.decideRepetition()
 	}
-	result := e.proveLog(e.getSnapshotEpoch(), func(held *disk, lineage *model.Lineage) bool {
-		_, found := held.findContradiction(lineage)
-		return found || held.hasAppliedBeyond(lineage)
-	})
-	if result.problem == "" && !e.mayKeep(&result.state.Lineage) {
-		result.problem = api.ProblemOtherBranch
+	result, heard := e.proveNewestLog(), e
+	if rest := e.omitUnconfirmedEpochs(); rest != nil && result.problem != "" {
+		if kept := rest.proveNewestLog(); kept.problem == "" {
+			result, heard = kept, rest
+			for index, node := range result.unheard {
+				if e.findDisk(node.Name) != nil && rest.findDisk(node.Name) == nil {
+					result.unheard[index].Cause = api.UnheardOtherBranch
+				}
+			}
+		}
 	}
 	decision := &Decision{Result: e.describeProof(&result)}
 	if err := cmp.Or(e.checkBranches(&result), e.checkForce(&decision.Result)); err != nil {
@@ -80,7 +84,7 @@ func (e *evidence) decide(epoch model.ServiceEpoch) (*Decision, error) {
 	command := &decision.Command
 	command.Start = &model.LeadershipStart{Kind: model.LeadershipProvenRebuild, Epoch: epoch, HeardBallot: e.getHighestBallot()}
 	if decision.Result.Proven {
-		command.Rebuild, decision.LeasePeriod = e.newProvenState(result.state), e.getUnheardLeasePeriod(result.state)
+		command.Rebuild, decision.LeasePeriod = heard.newProvenState(result.state), heard.getUnheardLeasePeriod(result.state)
 	} else if err := e.forceRebuild(command); err != nil {
 		return nil, err
 	}
@@ -92,6 +96,18 @@ func (e *evidence) decide(epoch model.ServiceEpoch) (*Decision, error) {
 	}
 	CountPartitions(&decision.Result, state, nil)
 	return decision, nil
+}
+
+// proveNewestLog proves the log of the highest epoch that has a snapshot.
+func (e *evidence) proveNewestLog() proof {
+	result := e.proveLog(e.getSnapshotEpoch(), func(held *disk, lineage *model.Lineage) bool {
+		_, found := held.findContradiction(lineage)
+		return found || held.hasAppliedBeyond(lineage)
+	})
+	if result.problem == "" && !e.mayKeep(&result.state.Lineage) {
+		result.problem = api.ProblemOtherBranch
+	}
+	return result
 }
 
 // forceRebuild completes command, which has a Start, without a proof.

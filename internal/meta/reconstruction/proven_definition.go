@@ -16,6 +16,9 @@ import (
 func mergeProvenDefinition(current, base, proven *model.Definition) *model.Definition {
 	merged := *current
 	mergeFields(&merged.Settings, base.Settings, proven.Settings)
+	if merged.Settings.IsolationTimeout < merged.Settings.Lease { // Each side has changed one of them.
+		merged.Settings.Lease, merged.Settings.IsolationTimeout = current.Settings.Lease, current.Settings.IsolationTimeout
+	}
 	mergeFields(&merged.Retained.Policy, base.Retained.Policy, proven.Retained.Policy)
 	if current.Recovery == base.Recovery {
 		merged.Recovery = proven.Recovery

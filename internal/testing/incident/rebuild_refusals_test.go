@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -125,6 +126,32 @@ func TestForcedRebuildTakesNoEmptyMountPointOrDamageForAnEmptyArchive(t *testing
 		require.ErrorIs(s.t, err, api.ErrArchiveUnread)
 		repair()
 		s.restoreService()
+		s.requireValues(writes...)
+	})
+}
+
+// The forced rebuild of one node is never confirmed, and has a higher epoch than the later proof of the others.
+func TestAbandonedForcedRebuildDoesNotDisplaceAProvenOne(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 9}, func(s *scenario) {
+		lone := []*sim.Node{s.c, s.listNodesExcept(s.a, s.b, s.c)[0]}[s.seed%2]
+		writes := s.writeKeys(2)
+		s.forceRebuildWithout(s.listNodesExcept(lone)...)
+		s.loseMetadata(lone)
+		s.requireProvenRebuild(lone)
+		s.waitUntil("the partition has a server", func() bool { return s.getServer() != nil })
+		writes = append(writes, s.putKey(s.newKey(0)))
+		lone.Start()
+		s.Run(observationPeriod)
+		knownbug.ExpectSymptom(s.t, 2402, s.IsHalted(), "an entry that was never confirmed halts the service")
+		for _, request := range []api.MetaRebuildRequest{{}, {Force: true}} {
+			_, err := s.RunMetaRebuild(request)
+			require.ErrorContains(s.t, err, "--keep "+getName(lone))
+			require.ErrorContains(s.t, err, getName(s.a))
+		}
+		result := s.runRebuild(api.MetaRebuildRequest{Force: true, Keep: getName(s.a)})
+		require.True(s.t, result.Proven)
+		require.Equal(s.t, []api.UnheardNode{{Name: getName(lone), Cause: api.UnheardOtherBranch}}, result.Causes)
+		require.Zero(s.t, s.restoreService())
 		s.requireValues(writes...)
 	})
 }

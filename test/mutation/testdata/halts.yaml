@@ -208,3 +208,15 @@
   replacement: 'false'
   package: testing/incident
   test: TestForcedRebuildTakesNoEmptyMountPointOrDamageForAnEmptyArchive
+- name: confirmed_epoch_needs_a_choice
+  file: meta/reconstruction/branches.go
+  text: '!hasOtherEpoch &&'
+  replacement: '(hasOtherEpoch || true) &&'
+  package: testing/incident
+  test: TestAbandonedForcedRebuildDoesNotDisplaceAProvenOne
+- name: merged_periods_stay_ordered
+  file: meta/reconstruction/proven_definition.go
+  text: 'merged.Settings.IsolationTimeout < merged.Settings.Lease'
+  replacement: 'false'
+  package: meta/reconstruction
+  test: TestMergedDefinitionKeepsTheLeaseWithinTheIsolationTimeout
