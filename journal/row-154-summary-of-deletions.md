@@ -27,3 +27,6 @@ copies such a key and narrows the gap, so the report and the deletion omit it, w
 prototype was dropped. A stored hash of each range could detect that case, but would not help a copy that lacks the table.
 
 **Cost.** Each change of such a record carries up to 1 MiB more. It was not timed.
+
+**On real processes.** A copy missed the deletion of a sparse block, had a bad sector of its own in that range, and was approved as the best. With 3dd9de4, 1,127 further keys were unreadable.
+With [the later fix](summary-of-deletions.md#the-copys-own-lost-block-and-the-size-of-one-flush-issue-154), only the 24 of its own sector are.

@@ -18,3 +18,5 @@ The nodes cannot report the second case. A backup may hold an entry that the pri
 **Tests.** `TestLateCompleteCopyStopsThePartition`, `TestLateStaleCopyStopsNothing` and `TestReceiptShowsTheLossOfTheLastWrite`.
 
 **Cost.** About 20 bytes in a record for each absent copy, from cluster version 5 on. A key lookup fetches the seals of all partitions.
+
+On real processes, the late copy now stops the partition and keeps all 100 writes. The last write's commit was logged in each of six attempts, so its case was run without the copy's return: the lookup of its receipt exits with 3, and did with 0.

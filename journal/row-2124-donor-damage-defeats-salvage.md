@@ -15,3 +15,5 @@ the first version ignored the intact filter segments of a lost block. `TestDamag
 The first case loses 8 keys, and the second none.
 
 **Cost.** A partial salvage ends the approval of the wider block, so the rest needs its own. The last two fixes add fields to `EntryRequest` and `EntryReply`, and need cluster version 5.
+
+The third case rewrote its table by a merge of expired keys, which an absent copy now prevents. It was run with the approval of a distant block instead: 12 keys were lost before the fix, and none after.

@@ -16,9 +16,12 @@
 | None | 0 of 4 |
 | The reserve includes the largest member's newer runs | 3 of 6. It takes effect after a heartbeat and an assignment, which is tens of megabytes too late |
 | The primary also refuses values while the newer runs exceed the oldest, and half of the free space | 1 of 6. The writes then outran the second merge |
-| It refuses them while a merge runs and the remaining growth of the oldest run, with the unflushed entries, exceeds the free space | 6 of 6 |
+| It refuses them while a merge runs and the remaining growth of the oldest run, with the unflushed entries, exceeds the free space | 12 of 13 |
 
-In five of those six runs, `SET` worked 6 to 9 s after the deletes. In the sixth the merge freed 25 MiB too, but the fast writer had overshot the reserve by about that much, so more keys had to go.
+In 11 of those 12 runs, `SET` worked 6 to 9 s after the deletes. In the other the merge freed 25 MiB too, but the fast writer had overshot the reserve by about that much, so more keys had to go.
+
+**Still open.** The failed set-up left no trace of its merges. Both rules only prevent the state: once the free space is below the newer runs, a few deletes free nothing
+(`TestDeletesOnDisksWithoutRoomForTheNewerRuns`). A fix needs a full merge that frees the newer runs step by step.
 
 **Tests.** `TestSalvageAwaitsDiskSpace`, `TestDeletesFreeAFullClusterWhileANodeIsDown`, `TestExpiriesFreeAFullClusterWhileANodeIsDown`, `TestDelayedMergeKeepsItsSpace` and `TestValuesWaitForAMergeThatWouldLoseItsSpace`.
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -80,5 +81,24 @@ func TestValuesWaitForAMergeThatWouldLoseItsSpace(t *testing.T) {
 		require.Greater(s.t, freeBytes, table.GetNewerSize(s.getManifest()))
 		s.restoreNetwork()
 		s.waitUntilValueIsAccepted()
+	})
+}
+
+// The free space has fallen below the size of the newer runs, as it does if a fast writer overshoots the reserve.
+func TestDeletesOnDisksWithoutRoomForTheNewerRuns(t *testing.T) {
+	runScript(t, smallDiskOptions, func(s *scenario) {
+		s.writeTable(400)
+		s.loseBlock(0)
+		keyCount := s.fillCluster()
+		for _, node := range s.Nodes {
+			node.Disk.SetFreeBytes(new(table.GetNewerSize(s.getManifest()) / 2))
+		}
+		s.approveLostBlocks()
+		fullSize := s.getManifest().GetSize()
+		for index := range keyCount * 15 / 100 {
+			s.pollUntil(time.Minute, "the key is deleted", func() bool { return s.RouteRequest(wire.OperationDelete, formatFillingKey(index)).IsOK() })
+		}
+		s.Run(waitTimeout)
+		knownbug.ExpectSymptom(s.t, 2410, s.getManifest().GetSize() > fullSize*95/100, "the deletes of 15% of the keys free no space")
 	})
 }

@@ -86,8 +86,8 @@
   file: storage/table/full_merge.go
   text: 'if file.SmallestKey > last.LargestKey {'
   replacement: 'if oldest[len(oldest)-1].ID.Part == 0 {'
-  package: testing/incident
-  test: TestDeletesFreeSpaceInAPartitionWithAGap
+  package: storage/table
+  test: TestFirstStepOfAFullMergeReplacesOneFileOfASplitRun
 - name: many_runs_end_no_absent_pin
   file: node/checkpoint/pins.go
   text: 'case known.phase == pinFetching && table.CountRuns'
