@@ -43,14 +43,9 @@ type Decision struct {
 func (e *evidence) findUnfetchedLog() *heldLog {
 	epochs := []model.ServiceEpoch{e.getSnapshotEpoch()}
 	if e.isRepetition() {
-		epochs = nil
-		for _, leadership := range e.State.Lineage.Earlier {
-			if leadership.Epoch != e.State.Applied.Epoch {
-				epochs = append(epochs, leadership.Epoch)
-			}
-		}
+		epochs = e.listEarlierEpochs()
 	}
-	for _, epoch := range slices.Compact(epochs) {
+	for _, epoch := range epochs {
 		if _, log := e.listStates(epoch); log != nil {
 			return log
 		}
@@ -188,7 +183,10 @@ func (e *evidence) checkForce(result *api.MetaRebuild) error {
 		return nil
 	}
 	effect := "every partition then needs an approval"
-	if e.isRepetition() {
+	if result.Problem == api.ProblemApprovedRebuild {
+		effect = "the partitions that await an approval then use only the returned copies whose record is older than that election. " +
+			"The others go to quarantine at the approval, so run `salvor quarantine replay` afterwards"
+	} else if e.isRepetition() {
 		effect = "the partitions that await an approval then use the copies that have returned"
 	}
 	return fmt.Errorf("%w: %s. If no further node can return, repeat the command with --force: %s",

@@ -91,7 +91,7 @@ func (e *evidence) decideRepetition() (*Decision, error) {
 func (r *repetition) proveLogBefore(rebuild model.Leadership) proof {
 	index := slices.IndexFunc(r.leaderships, func(leadership model.Leadership) bool { return leadership.Epoch == rebuild.Epoch })
 	kept := r.leaderships[index-1]
-	result := r.proveLog(kept.Epoch, func(held *disk, lineage *model.Lineage) bool {
+	result := r.proveLog(r.findContinuedEpoch(kept, rebuild), func(held *disk, lineage *model.Lineage) bool {
 		revisions := append([]model.Revision{held.Newest, held.Disk.Confirmed, held.listing.Confirmed}, held.listing.EarlierConfirmed...)
 		for _, prior := range r.listPriorEvidence(held) {
 			revisions = append(revisions, prior.Newest)
@@ -143,6 +143,31 @@ func (r *repetition) proveLogBefore(rebuild model.Leadership) proof {
 		}
 	}
 	return result
+}
+
+// listEarlierEpochs returns the epochs below that of the running service that have a snapshot, highest first.
+func (e *evidence) listEarlierEpochs() (epochs []model.ServiceEpoch) {
+	for _, held := range e.disks {
+		for _, snapshot := range held.listing.Snapshots {
+			if epoch := snapshot.Revision.Epoch; e.State.Applied.Epoch.IsAfter(epoch) && !slices.Contains(epochs, epoch) {
+				epochs = append(epochs, epoch)
+			}
+		}
+	}
+	slices.SortFunc(epochs, func(a, b model.ServiceEpoch) int { return b.Compare(a) })
+	return epochs
+}
+
+// findContinuedEpoch returns the epoch of kept, or that of the last proven rebuild of its log that the forced rebuild has missed.
+func (r *repetition) findContinuedEpoch(kept, rebuild model.Leadership) model.ServiceEpoch {
+	heard := r.State.Lineage.GetPrefix(*rebuild.ReportsFrom)
+	for _, epoch := range r.listEarlierEpochs() {
+		states, _ := r.listStates(epoch)
+		if rebuild.Epoch.IsAfter(epoch) && epoch.IsAfter(kept.Epoch) && len(states) > 0 && continuesLineage(&states[0].Lineage, &heard) {
+			return epoch
+		}
+	}
+	return kept.Epoch
 }
 
 // listPriorEvidence returns what the forced rebuilds of provenStates have noted about the node of held.

@@ -160,3 +160,18 @@ func TestFenceBeforeARegistrationKeepsTheGeneration(t *testing.T) {
 		require.Equal(s.t, generation, s.getGeneration(s.c))
 	})
 }
+
+// The write of the epoch into the earlier run's identity fails once, so the node stores its present run.
+func TestRebuildKeepsTheGenerationOfANodeWhoseFenceHasStoredItsRun(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		write, generation := s.writeKey(), s.getGeneration(s.a)
+		for range 3 {
+			s.loseMetadata()
+		}
+		s.a.Disk.FailWrite(1)
+		require.True(s.t, s.runRebuild(api.MetaRebuildRequest{}).Proven)
+		s.waitUntilHealthy()
+		require.Equal(s.t, generation, s.getGeneration(s.a))
+		s.requireValues(write)
+	})
+}

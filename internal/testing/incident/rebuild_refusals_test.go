@@ -155,3 +155,25 @@ func TestAbandonedForcedRebuildDoesNotDisplaceAProvenOne(t *testing.T) {
 		s.requireValues(writes...)
 	})
 }
+
+func TestRepeatedRebuildProvesTheLogOfAMissedRebuild(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 9}, func(s *scenario) {
+		lone := []*sim.Node{s.c, s.listNodesExcept(s.a, s.b, s.c)[0]}[s.seed%2]
+		others, writes := s.listNodesExcept(lone), s.writeKeys(2)
+		s.loseMetadata(lone)
+		s.requireProvenRebuild(lone)
+		s.waitUntil("the partition has a server", func() bool { return s.getServer() != nil })
+		writes = append(writes, s.putKey(s.newKey(0)))
+		s.forceRebuildWithout(others...)
+		s.startNodes(others...)
+		s.requireProvenRebuild()
+		require.Zero(s.t, s.restoreService())
+		writes = append(writes, s.putKey(s.newKey(0)))
+		s.requireValues(writes...)
+
+		s.loseMetadata()
+		s.requireProvenRebuild()
+		require.Zero(s.t, s.restoreService())
+		s.requireValues(writes...)
+	})
+}

@@ -220,3 +220,15 @@
   replacement: 'false'
   package: meta/reconstruction
   test: TestMergedDefinitionKeepsTheLeaseWithinTheIsolationTimeout
+- name: repetition_follows_a_missed_rebuild
+  file: meta/reconstruction/repeated.go
+  text: 'r.findContinuedEpoch(kept, rebuild)'
+  replacement: 'kept.Epoch'
+  package: testing/incident
+  test: TestRepeatedRebuildProvesTheLogOfAMissedRebuild
+- name: rebuild_registers_the_run_that_a_fence_has_replaced
+  file: meta/reconstruction/proof.go
+  text: 'held.registerRun(stored, node)'
+  replacement: ''
+  package: testing/incident
+  test: TestRebuildKeepsTheGenerationOfANodeWhoseFenceHasStoredItsRun
