@@ -6,7 +6,7 @@
 
 **Cause.** The diagnosis knew only live nodes, and only their replicas.
 
-**Fix.** A node connects to the members before it reads its log, so the leader names each awaited node that is connected and not live, and the advice is to wait for it.
+**Fix.** A node tells the members that it is starting while it reads its log (row 3606), so the leader names each such awaited node, and the advice is to wait for it.
 For a report that restarts a partition empty, the leader also asks every live node for its quarantine, and names the holders and the nodes that did not answer.
 The approval is not refused, because a node that never finishes its start would then block it. A process that has not connected yet counts as down.
 

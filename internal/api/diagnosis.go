@@ -96,7 +96,7 @@ type PartitionDiagnosis struct {
 	FormerCopies []string `json:"former_copies,omitempty"`
 	// RecoversAutomatically is set if remote marks prove that Loss has no acknowledged write. An approval then only ends the wait for the nodes.
 	RecoversAutomatically bool `json:"recovers_automatically,omitempty"`
-	// Starting lists the nodes of WaitingFor and FormerCopies that are connected to the leader, and not in service yet.
+	// Starting lists the nodes of WaitingFor and FormerCopies that tell the leader that they are starting.
 	Starting []string `json:"starting,omitempty"`
 	// PendingBlocks lists the approved blocks that the server has neither repaired nor deleted. Their keys answer DAMAGED.
 	PendingBlocks []KeyRange `json:"pending_blocks,omitempty"`

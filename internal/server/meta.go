@@ -296,14 +296,16 @@ func (s *metaServer) serveNode(conn *transport.Conn, peerName string, credential
 	s.loop.run(func() {
 		s.lastConnection++
 		connection.ID, s.nodeConns[s.lastConnection] = s.lastConnection, conn
-		s.service.AddUnusedConnection(peerName, connection.ID)
 		s.sendMemberList(conn, nil)
 		conn.Send(&wire.Redirect{Term: s.term})
 	})
 	// An emptied member stores a node's revocations before it takes the node's evidence. maintainCredential reports a failure.
 	storeRevocations := func() { _ = s.keeper.storeRevocations() }
 	receiveMessages(exchangeRevocations(credential, conn, storeRevocations), &s.loop, func(message wire.Message) {
-		s.service.RemoveUnusedConnection(peerName, connection.ID)
+		if probe, isProbe := message.(*wire.Redirect); isProbe && probe.Term == wire.StartingTerm {
+			s.service.NoteStartReport(peerName, s.Now())
+			return
+		}
 		if s.contacts.noteMessage(contact, message, s.Now()) {
 			conn.Send(&wire.Redirect{Term: s.term})
 		}
@@ -316,7 +318,6 @@ func (s *metaServer) serveNode(conn *transport.Conn, peerName string, credential
 	})
 	s.loop.run(func() {
 		delete(s.nodeConns, connection.ID)
-		s.service.RemoveUnusedConnection(peerName, connection.ID)
 		if leader := s.service.GetLeader(); leader != nil {
 			leader.HandleDisconnect(connection)
 		}

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	mismatchInterval = time.Second
+	mismatchInterval    = time.Second
+	startReportInterval = 250 * time.Millisecond
 	// A node redials an unreachable member after searchInterval while it knows no leader, and otherwise after
 	// standbyInterval.
 	searchInterval  = 25 * time.Millisecond
@@ -93,7 +94,7 @@ func (m *metaLinks) maintainLink(ctx context.Context, link *metaLink) {
 
 func (m *metaLinks) serveLink(ctx context.Context, link *metaLink, conn *transport.Conn) {
 	defer context.AfterFunc(ctx, func() { conn.CloseAfterFlush(closeTimeout) })()
-	m.server.run(func() { link.conn, m.links = conn, append(m.links, link) })
+	reportStartDuring(conn.Send, func() { m.server.run(func() { link.conn, m.links = conn, append(m.links, link) }) })
 	m.server.postMessages(exchangeRevocations(m.server.endpoint.Credential, conn, func() {}), func(message wire.Message) {
 		if link.heardAt = m.server.Now(); link.awaitsAnswer {
 			link.sendProbe(link.heardAt)
@@ -120,6 +121,18 @@ func (m *metaLinks) serveLink(ctx context.Context, link *metaLink, conn *transpo
 		link.conn, m.links = nil, slices.DeleteFunc(m.links, func(other *metaLink) bool { return other == link })
 		m.setTerm(link, 0)
 	})
+}
+
+// reportStartDuring sends a report at each startReportInterval while waitForLoop runs. The loop begins once the log is read.
+func reportStartDuring(send func(wire.Message) bool, waitForLoop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		for isOpen := true; isOpen && sleep.ForDuration(ctx, startReportInterval) == nil; {
+			isOpen = send(&wire.Redirect{Term: wire.StartingTerm})
+		}
+	}()
+	waitForLoop()
 }
 
 func (m *metaLinks) setTerm(changed *metaLink, term uint64) {

@@ -76,6 +76,10 @@ type Redirect struct {
 	Term uint64
 }
 
+// StartingTerm is the Redirect.Term with which a node tells a member that it is still reading its data directory. It does not know
+// the cluster version yet, and an older member takes the message for a probe that needs no answer.
+const StartingTerm = 1<<64 - 1
+
 //msgp:vartuple NodeAddress
 
 // NodeAddress tells how to reach a storage node.

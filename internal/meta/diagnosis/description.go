@@ -68,7 +68,7 @@ func (s *Surveyor) DescribeEvaluation(found *Evaluation) api.PartitionDiagnosis 
 	diagnosis.WaitingFor = s.GetNodeNames(waitingFor)
 	diagnosis.FormerCopies = s.listFormerCopies(found)
 	if diagnosis.Starting = s.listStartingNodes(slices.Concat(diagnosis.WaitingFor, diagnosis.FormerCopies)); len(diagnosis.Starting) > 0 {
-		diagnosis.Reason += "; connected, but not in service yet, as during a start: " + strings.Join(diagnosis.Starting, ", ")
+		diagnosis.Reason += "; starting, and not in service yet: " + strings.Join(diagnosis.Starting, ", ")
 	}
 	s.marks.DescribeProofs(record, decision, &diagnosis)
 	diagnosis.Loss = s.AddOwnBallots(record, report.DescribeLoss(s.CompleteLoss(record, decision), decision.Point))
@@ -82,13 +82,10 @@ func (s *Surveyor) DescribeEvaluation(found *Evaluation) api.PartitionDiagnosis 
 	return diagnosis
 }
 
-// listStartingNodes returns those of names that are not live, although they have a connection that has carried no message yet,
-// as while they read their logs, or have just sent a message.
+// listStartingNodes returns those of names that are not live, and say that they are starting.
 func (s *Surveyor) listStartingNodes(names []string) (starting []string) {
 	for _, name := range names {
-		connection, heardAt := s.nodes.GetLastMessage(name)
-		isConnected := s.members.HasUnusedConnection(name) || connection != 0 && s.Now() < heardAt+s.GetDefinition().Settings.Lease
-		if session := s.nodes.FindSession(name); isConnected && session != nil && !session.IsLive() {
+		if session := s.nodes.FindSession(name); s.members.IsStarting(name) && session != nil && !session.IsLive() {
 			starting = append(starting, name)
 		}
 	}

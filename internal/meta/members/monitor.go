@@ -120,7 +120,12 @@ func (m *Monitor) ListCertificateConditions(name string) []api.Condition {
 	return api.ListCertificateConditions(name, m.registry.certificateExpiries[name], report.ToTime(m.Driver.GetWallTime()))
 }
 
-// HasUnusedConnection reports whether the named node has connected to this member, and has sent nothing since.
-func (m *Monitor) HasUnusedConnection(name string) bool {
-	return m.registry.unusedConnections[name] != 0
+// startReportTimeout spans several of a node's reports, and the registration that follows the last.
+const startReportTimeout = 2 * time.Second
+
+// IsStarting reports whether the named node has just said that it is starting. An open connection is no evidence, because
+// that of a frozen node looks the same.
+func (m *Monitor) IsStarting(name string) bool {
+	reportedAt, hasReported := m.registry.startReports[name]
+	return hasReported && m.Now() < reportedAt+startReportTimeout
 }

@@ -15,14 +15,14 @@ type Registry struct {
 	memberContacts map[string]Contact
 	// certificateExpiries holds, by name, that of each process that has connected to this member.
 	certificateExpiries, clientExpiries map[string]time.Time
-	// unusedConnections maps a node to its newest connection, while that is open and has carried no message.
-	unusedConnections map[string]uint64
+	// startReports holds when each node last said that it is starting.
+	startReports map[string]time.Duration
 }
 
 func NewRegistry() *Registry {
 	return &Registry{
 		memberSoftware: map[string]model.Software{}, memberContacts: map[string]Contact{}, certificateExpiries: map[string]time.Time{},
-		unusedConnections: map[string]uint64{},
+		startReports: map[string]time.Duration{},
 	}
 }
 
@@ -67,14 +67,5 @@ func (r *Registry) GetCommonMemberVersion() model.ClusterVersion {
 	return version
 }
 
-// AddUnusedConnection records that the named node has opened connection. It does so before it reads its log.
-func (r *Registry) AddUnusedConnection(name string, connection uint64) {
-	r.unusedConnections[name] = connection
-}
-
-// RemoveUnusedConnection records that connection has carried a message, or has closed.
-func (r *Registry) RemoveUnusedConnection(name string, connection uint64) {
-	if r.unusedConnections[name] == connection {
-		delete(r.unusedConnections, name)
-	}
-}
+// NoteStartReport records that the named node says, at now, that it is still reading its data directory.
+func (r *Registry) NoteStartReport(name string, now time.Duration) { r.startReports[name] = now }

@@ -23,7 +23,7 @@ type Summary struct {
 	Racks []Step `json:"power_on_racks"`
 	// KeptDisks names each node that is down, or runs with another disk, and may hold data that an approval would lose.
 	KeptDisks []string `json:"keep_disks"`
-	// Starting names each awaited node that is connected, and not in service yet.
+	// Starting names each awaited node that is starting.
 	Starting []string `json:"starting,omitempty"`
 	// AutomaticCount counts the reports with RecoversAutomatically. The next two counts omit them.
 	AutomaticCount int `json:"recover_automatically,omitempty"`

@@ -152,15 +152,16 @@ func TestEmptyRestartNamesTheNodesThatAreStarting(t *testing.T) {
 		s.Run(2 * observationPeriod)
 		require.Empty(s.t, s.requireUnproven(s.a, s.b, s.c).Starting)
 
-		s.HoldCommits(true)
-		s.a.Start()
-		s.GetLeader().AddUnusedConnection(getName(s.b), 1) // It reads its log.
-		s.Run(quietPeriod)
+		for _, name := range getNames(s.a, s.b) {
+			s.GetLeader().NoteStartReport(name, s.GetLeader().Driver.Now()) // It reads its log.
+		}
 		diagnosis := s.diagnosePartition(0)
 		require.ElementsMatch(s.t, getNames(s.a, s.b), diagnosis.Starting)
 		require.Regexp(s.t, "^wait for the start of .*, or power on or repair "+getName(s.c)+"$", triage.ExplainRemedy(&diagnosis))
 		require.Equal(s.t, getNames(s.a, s.b), s.summarizeCluster().Starting)
-		s.HoldCommits(false)
+
+		s.Run(2 * observationPeriod) // Both have frozen.
+		require.Empty(s.t, s.diagnosePartition(0).Starting)
 	})
 }
 

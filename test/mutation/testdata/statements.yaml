@@ -48,8 +48,8 @@
   test: TestDiagnosisNamesThePauseThatKeepsAPartitionDead
 - name: diagnosis_names_a_starting_node
   file: meta/diagnosis/description.go
-  text: 's.members.HasUnusedConnection(name) || '
-  replacement: ''
+  text: 's.members.IsStarting(name) && '
+  replacement: 'false && '
   package: testing/incident
   test: TestEmptyRestartNamesTheNodesThatAreStarting
 - name: empty_restart_asks_the_quarantine
@@ -136,3 +136,9 @@
   replacement: ''
   package: server
   test: TestNodeReportsOnlyMembersThatAnsweredAfterTheRequest
+- name: start_report_expires
+  file: meta/members/monitor.go
+  text: 'm.Now() < reportedAt+startReportTimeout'
+  replacement: 'reportedAt >= 0'
+  package: testing/incident
+  test: TestEmptyRestartNamesTheNodesThatAreStarting
