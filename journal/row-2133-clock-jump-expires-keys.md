@@ -6,8 +6,8 @@
 
 **Cause.** The cluster time followed any step of the median. A restore started at the highest cluster time of the archive, whatever `--time` was.
 
-**Fix.** The leader compares the median with its monotonic clock. It records a step of over 3 s as a jump, subtracts it from later readings, and raises `clock_jumped`. The wall clocks thus still
-correct the drift. Nodes date their entries by the leader's time, so the jump reaches neither the archive nor a loss report. Each node also reports how far that time is from
+**Fix.** The leader compares the median with its monotonic clock. It records a step of over 3 s as a jump, runs on its monotonic clock
+meanwhile, and raises `clock_jumped`. Nodes date their entries by the leader's time, so the jump reaches neither the archive nor a loss report. Each node also reports how far that time is from
 its wall clock, from which a new leader inherits the jump. `salvor clock confirm` accepts it.
 
 A jump across a start of everything cannot be told from an outage. For that case, `restore --time` refuses an archive whose cluster time is in the future, and `--cluster-time` chooses.

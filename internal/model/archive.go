@@ -137,6 +137,8 @@ type RestoreSource struct {
 	SkippedTerms []TermRange `json:"-"`
 	// TracksOwnWrites is set if every checkpoint since the restore has Manifest.OwnWriteFence. It needs OwnWritesVersion.
 	TracksOwnWrites bool `json:"-"`
+	// LowersClusterTime is set if the restore has started below the archive's cluster time. It needs OwnWritesVersion.
+	LowersClusterTime bool `json:",omitempty"`
 }
 
 // TermRange is the terms from First to Last, both included.

@@ -141,8 +141,8 @@ func (z *BacklogHeader) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, string(z.URL))
 	o = msgp.AppendString(o, z.Cluster)
 	o = msgp.AppendUint64(o, uint64(z.Fence))
@@ -155,6 +155,7 @@ func (z *RestoreSource) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.SkippedTerms[za0001].Last)
 	}
 	o = msgp.AppendBool(o, z.TracksOwnWrites)
+	o = msgp.AppendBool(o, z.LowersClusterTime)
 	return
 }
 
@@ -262,6 +263,14 @@ func (z *RestoreSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LowersClusterTime, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LowersClusterTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -276,7 +285,7 @@ func (z *RestoreSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RestoreSource) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.URL)) + msgp.StringPrefixSize + len(z.Cluster) + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.SkippedTerms) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(string(z.URL)) + msgp.StringPrefixSize + len(z.Cluster) + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.SkippedTerms) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -233,7 +233,7 @@ func (n *Node) releaseTimeWaiters() {
 func (n *Node) newTimeReport() wire.TimeReport {
 	report := wire.TimeReport{WallTime: n.driver.GetWallTime(), Awaited: n.time.awaited}
 	if n.time.renewal != 0 && n.identity.current.Definition.HasVersion(model.ClockJumpVersion) {
-		report.Correction = n.correctWallTime(time.Duration(report.WallTime)) - report.WallTime
+		report.Correction, report.HasRenewal = n.correctWallTime(time.Duration(report.WallTime))-report.WallTime, true
 	}
 	return report
 }

@@ -13,6 +13,8 @@ type TimeReport struct {
 	// Correction is the nanoseconds by which the last renewal's time, continued by the monotonic clock, is ahead of WallTime.
 	// It is 0 while the two agree. It needs model.ClockJumpVersion.
 	Correction int64
+	// HasRenewal tells that there is such a time. It needs model.ClockJumpVersion.
+	HasRenewal bool
 }
 
 // TimeAssignment is the part of an Assignment that concerns the cluster time.

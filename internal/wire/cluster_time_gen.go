@@ -132,8 +132,8 @@ func (z *TimeAssignment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TimeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt64(o, z.WallTime)
 	o, err = z.Awaited.MarshalMsg(o)
 	if err != nil {
@@ -141,6 +141,7 @@ func (z *TimeReport) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.Correction)
+	o = msgp.AppendBool(o, z.HasRenewal)
 	return
 }
 
@@ -177,6 +178,14 @@ func (z *TimeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasRenewal, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasRenewal")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -191,6 +200,6 @@ func (z *TimeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TimeReport) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + z.Awaited.Msgsize() + msgp.Int64Size
+	s = 1 + msgp.Int64Size + z.Awaited.Msgsize() + msgp.Int64Size + msgp.BoolSize
 	return
 }

@@ -39,7 +39,7 @@ type Clock struct {
 	// isAgreed is set once offset has been confirmed by two wall clocks. Until then it is only a lower bound.
 	isAgreed   bool
 	aheadCount int
-	// jump is how far the wall clocks have jumped from offset, or 0. Their later readings count without it.
+	// jump is how far the wall clocks have jumped from offset, or 0.
 	jump time.Duration
 	// isCorroborated is set once an agreed offset continues the former leader's, has had two votes within Tolerance, or has lasted for
 	// minStableCount updates. The median of three need not be near another vote.
@@ -119,6 +119,10 @@ func (c *Clock) Update(votes []Offset, own Offset) {
 	lower, upper := GetMedians(votes)
 	if c.isCorroborated {
 		c.jump = measureJump(c.offset, c.jump, lower, upper)
+	}
+	if c.isAgreed && c.jump != 0 { // A gradual correction would look like drift, so only the monotonic clock counts.
+		c.upper, c.aheadCount = c.offset, 0
+		return
 	}
 	lower, upper, own = lower-c.jump, upper-c.jump, own-c.jump
 	c.upper = upper

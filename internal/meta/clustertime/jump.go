@@ -16,16 +16,16 @@ const maxFollowedStep = 3 * time.Second
 // minStableCount is the number of updates after which a median counts as the time, although no other vote is close to it.
 const minStableCount = 30
 
-// measureJump returns how far the medians lower and upper have jumped from offset. previous is the last result.
+// measureJump returns how far the medians lower and upper have jumped from offset. It keeps the last result previous while that is
+// within a second, so that the delays of readings do not change it.
 func measureJump(offset Offset, previous time.Duration, lower, upper Offset) time.Duration {
-	getDistance := func(from Offset) time.Duration { return min(max(from, lower), upper) - from }
-	switch {
-	case getDistance(offset).Abs() <= maxFollowedStep:
+	switch distance := min(max(offset, lower), upper) - offset; {
+	case distance.Abs() <= maxFollowedStep:
 		return 0
-	case getDistance(offset+previous).Abs() <= maxFollowedStep:
+	case (distance - previous).Abs() <= time.Second:
 		return previous
 	default:
-		return getDistance(offset)
+		return distance
 	}
 }
 
@@ -38,8 +38,8 @@ func countCloseVotes(votes []Offset, offset Offset) (count int) {
 	return count
 }
 
-// inheritJump precedes an update of a clock that is not agreed. continued is the former leader's time, or nil if most nodes'
-// wall clocks agree with it.
+// inheritJump precedes an update of a clock that is not agreed. continued is the former leader's time, or nil if too few
+// nodes have it.
 func (c *Clock) inheritJump(votes []Offset, continued *Offset) {
 	if c.jump = 0; continued != nil && len(votes) >= 2 {
 		lower, upper := GetMedians(votes)
@@ -47,19 +47,20 @@ func (c *Clock) inheritJump(votes []Offset, continued *Offset) {
 	}
 }
 
-// findContinuedOffset returns the median of the former leader's time as the nodes have continued it, if most of them report a correction.
+// findContinuedOffset returns the median of the former leader's time as the nodes have continued it, if two or most of them have it.
+// It is the upper median, since the monotonic clock of a paused machine can only be behind.
 func (k *Keeper) findContinuedOffset() *Offset {
 	var continued []Offset
 	for node, offset := range k.offsets {
-		if correction := k.corrections[node]; correction != 0 {
+		if correction, hasRenewal := k.corrections[node]; hasRenewal {
 			continued = append(continued, offset+correction)
 		}
 	}
-	if 2*len(continued) <= len(k.offsets) {
+	if len(continued) < 2 && 2*len(continued) <= len(k.offsets) {
 		return nil
 	}
-	lower, _ := GetMedians(continued)
-	return &lower
+	_, upper := GetMedians(continued)
+	return &upper
 }
 
 // ConfirmClockJump is `salvor clock confirm`. The cluster time follows the wall clocks again.

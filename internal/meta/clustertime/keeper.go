@@ -39,7 +39,7 @@ type Keeper struct {
 	// readings holds each node's last reported wall clock, and offsets the last one that was certainly not late. An offset
 	// is a vote, so it ends when its node is down or a later reading contradicts it.
 	readings, offsets map[model.NodeID]Offset
-	// corrections holds the wire.TimeReport.Correction of each offset.
+	// corrections holds the wire.TimeReport.Correction of each offset whose node has had a renewal.
 	corrections map[model.NodeID]time.Duration
 	// memberReadings is indexed by name. needsMemberClocks is set while the racks' votes are not decisive.
 	memberReadings    map[string]memberReading
@@ -90,7 +90,9 @@ func (k *Keeper) HandleTimeReport(session *liveness.Session, report wire.TimeRep
 	}
 	if report.WallTime != 0 && isRecent {
 		k.offsets[session.GetNode()] = k.readings[session.GetNode()]
-		k.corrections[session.GetNode()] = time.Duration(report.Correction)
+		if delete(k.corrections, session.GetNode()); report.HasRenewal {
+			k.corrections[session.GetNode()] = time.Duration(report.Correction)
+		}
 	} else if (k.readings[session.GetNode()] - k.offsets[session.GetNode()]).Abs() > Tolerance {
 		delete(k.offsets, session.GetNode())
 	}

@@ -47,6 +47,14 @@ func NewArchiveRestorer(
 // from which the partition is then assembled like any other. Repeating a request changes nothing, and fails after a write.
 func (a *ArchiveRestorer) RestoreArchive(request *api.RestoreRequest, done func(error)) {
 	if stored := a.State.Definition.RestoreSource; stored != nil {
+		if request.Source.LowersClusterTime && !stored.LowersClusterTime && a.State.Time > request.ClusterTime {
+			done(errors.New("nothing was changed: the cluster was already restored with the archive's cluster time, which never decreases; " +
+				"--cluster-time present needs a new cluster"))
+			return
+		} else if stored.LowersClusterTime && !request.Source.LowersClusterTime && request.ClusterTime > a.State.Time {
+			done(errors.New("nothing was changed: the cluster was already restored with --cluster-time present; repeat that, or use a new cluster"))
+			return
+		}
 		if stored.URL == request.Source.URL && stored.Cluster == request.Source.Cluster && stored.Time == request.Source.Time {
 			if err := a.checkRestoredPositions(request); err != nil {
 				done(err)
@@ -213,6 +221,7 @@ func (a *ArchiveRestorer) proposeRestore(request *api.RestoreRequest, archived [
 	// A receipt must identify its cluster. The random gap separates the ballots from those of the source and of another restore.
 	definition, source := *a.definitions.GetNewest(), request.Source
 	source.TracksOwnWrites = definition.HasVersion(model.OwnWritesVersion)
+	source.LowersClusterTime = source.LowersClusterTime && source.TracksOwnWrites
 	definition.KeyHash, definition.AwaitsRestore = request.KeyHash, false
 	source.Fence, definition.RestoreSource = model.GetNextBallotBase(start.HeardBallot, a.Stamp), &source
 	a.proposals.Next.Start, a.proposals.Next.Time = start, max(a.proposals.Next.Time, request.ClusterTime)

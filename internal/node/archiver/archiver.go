@@ -5,6 +5,7 @@ package archiver
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -41,8 +42,8 @@ type Archiver struct {
 	lineageCheckedAt  time.Duration
 	storedLineage     *model.Lineage
 	checkedGeneration uint64
-	// isBranchChecked is set once Archive.CheckBranch has passed.
-	isBranchChecked bool
+	// isBranchChecked is set once Archive.CheckBranch has passed, by its worker, since a later request of the job may fail.
+	isBranchChecked atomic.Bool
 	// streams is sorted by partition.
 	streams     []*stream
 	byPartition map[model.PartitionID]*stream

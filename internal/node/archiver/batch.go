@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -154,8 +155,18 @@ func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
 	var chunks []archive.Chunk
 	header, served := a.newBatchHeader(parts, isFull)
 	updateMarkers, acceptMarkers := a.newMarkerUpdate()
+	checkBranch, isBranchKnown := a.newBranchCheck(), a.isBranchKnown()
+	var branchErr error
 	var err error
 	a.env.Go(func() {
+		if isBranchKnown {
+			branchErr = checkBranch()
+		}
+		// A restore takes the cluster time and the end of the uploads from every batch. Any other error of the check delays none.
+		if errors.Is(branchErr, archive.ErrCloned) {
+			err = branchErr
+			return
+		}
 		chunks, err = a.encodeParts(parts), updateMarkers()
 		if err == nil && (started.announcedNodeCount != len(definition.NodeNames) || started.announcedVersion != definition.Version ||
 			generation != started.storedGeneration) {
@@ -216,7 +227,11 @@ func (a *Archiver) UploadLastBatches(done func(error)) {
 	}
 	node, run, firstSequence := a.env.Node, a.env.Identity.Run, a.batches.sequence+1
 	updateMarkers, _ := a.newMarkerUpdate()
+	lastErr := a.batches.failure.err
 	a.runRequests(func() (err error) {
+		if errors.Is(lastErr, archive.ErrCloned) {
+			return lastErr
+		}
 		err = updateMarkers()
 		for index := 0; err == nil && index < len(batches); index++ {
 			err = a.archive.PutBatch(node, run, firstSequence+uint64(index), headers[index], a.encodeParts(batches[index]))

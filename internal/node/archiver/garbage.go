@@ -110,10 +110,7 @@ func (a *Archiver) maybeStartSweep() bool {
 			}
 		}
 		return err
-	}, func() {
-		state.setStoreTime(sweep.StoreTime, a.env.Now())
-		a.isBranchChecked = true
-	}, func(err error) {
+	}, func() { state.setStoreTime(sweep.StoreTime, a.env.Now()) }, func(err error) {
 		state.isRunning = false
 		state.failure.setResult(err, a.env.Now())
 	})

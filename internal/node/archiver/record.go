@@ -25,6 +25,7 @@ func (a *Archiver) startRecord(s *stream, finish func(error)) {
 	a.runRequests(func() (err error) {
 		if err = checkBranch(); err == nil && mustCheckSeals {
 			err = a.archive.CheckSeals(record)
+			mustCheckSeals = err != nil
 		}
 		if err == nil && mustCheckBallot {
 			err = a.archive.CheckBallot(record.Partition, writer.Ballot)
@@ -45,8 +46,10 @@ func (a *Archiver) startRecord(s *stream, finish func(error)) {
 		}
 	}, func() {
 		s.record, s.conflictAt, a.storedLeadership, a.storedLineage = record, 0, lineage.Last.BallotBase, &lineage
-		s.hasCheckedSeals, a.isBranchChecked = true, true
-	}, finish)
+	}, func(err error) {
+		s.hasCheckedSeals = !mustCheckSeals
+		finish(err)
+	})
 }
 
 // maybePutForkMarker runs on a worker. A server that is only outdated stores no marker, which would discard a complete archive.
@@ -87,9 +90,18 @@ func (a *Archiver) repairLineage(lineage *model.Lineage) error {
 
 // newBranchCheck returns the requests that precede the run's first record, segment and deletion.
 func (a *Archiver) newBranchCheck() func() error {
-	if a.isBranchChecked {
+	if a.isBranchChecked.Load() {
 		return func() error { return nil }
 	}
-	node, lineage := a.env.Node, *a.lineage
-	return func() error { return a.archive.CheckBranch(node, &lineage) }
+	node, lineage, isKnown := a.env.Node, *a.lineage, a.isBranchKnown()
+	return func() error {
+		err := a.archive.CheckBranch(node, &lineage)
+		if err == nil && isKnown {
+			a.isBranchChecked.Store(true)
+		}
+		return err
+	}
 }
+
+// isBranchKnown reports whether the lineage is that of a running metadata service, and not only that of the node's disk.
+func (a *Archiver) isBranchKnown() bool { return a.batches.revision != model.Revision{} }

@@ -59,6 +59,7 @@ func (s *Source) PlanRestoreWithClocks(maxTime int64, clocks Clocks) (*api.Resto
 	}
 	if err == nil {
 		request.ClusterTime, err = clocks.selectClusterTime(lastUploads.GetClusterTime(), maxTime)
+		request.Source.LowersClusterTime = request.ClusterTime+model.ClusterTime(maxClusterTimeLead.Milliseconds()) < lastUploads.GetClusterTime()
 	}
 	return request, append([]Gap{}, slices.Concat(gaps...)...), err
 }

@@ -73,6 +73,10 @@ func TestCloneDoesNotTakeOverTheArchive(t *testing.T) {
 				require.ErrorContains(s.t, s.SyncArchive(), archive.ErrCloned.Error())
 				require.NotEmpty(s.t, s.ListArchiveConditions())
 
+				if name != "only entries" { // No batch of the clone makes the original's archive seem to end early.
+					s.planRestore(archive.Latest)
+				}
+
 				s.startFromImage(original)
 				require.NoError(s.t, s.SyncArchive())
 				target := s.restoreToTime(archive.Latest)

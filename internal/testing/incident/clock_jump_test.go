@@ -227,3 +227,35 @@ func TestJumpOfClocksThatAreSecondsApartDeletesNothing(t *testing.T) {
 		s.requireValues(write)
 	})
 }
+
+// Half of the nodes keep correct clocks, and two of three racks do not.
+func TestNewLeaderInheritsAJumpOfSomeRacks(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 4, Racks: 3}, func(s *scenario) {
+		write := s.writeExpiringKey(time.Hour)
+		s.Run(observationPeriod)
+		s.Nodes[1].ShiftWallClock(24 * time.Hour)
+		s.Nodes[2].ShiftWallClock(24 * time.Hour)
+		s.Run(observationPeriod)
+		s.DeposeLeader(0)
+		s.ElectLeader()
+		s.Run(observationPeriod)
+		s.requireValues(write)
+		s.waitForCondition(api.ConditionClockJumped, api.SubjectCluster)
+	})
+}
+
+func TestGradualCorrectionEndsAJumpAndDeletesNothing(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		const stepCount, step = 60, 500 * time.Millisecond
+		write := s.writeExpiringKey(50 * time.Second)
+		s.Run(observationPeriod)
+		s.ShiftAllWallClocks(-stepCount * step)
+		for range stepCount {
+			s.Run(400 * time.Millisecond)
+			s.ShiftAllWallClocks(step)
+		}
+		s.Run(observationPeriod)
+		s.requireValues(write)
+		require.False(s.t, s.hasClockCondition())
+	})
+}

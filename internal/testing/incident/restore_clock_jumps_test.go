@@ -121,6 +121,12 @@ func TestRestoreBeforeAJumpAheadKeepsTheKeysThatTheJumpHasExpired(t *testing.T) 
 			require.NoError(s.t, target.RestoreArchive(s.Cluster, request))
 			target.waitUntilHealthy()
 			require.Equal(s.t, isPresent, target.Get(write.Key).Response.Found, origin)
+			require.NoError(s.t, target.RestoreArchive(s.Cluster, request))
+
+			clocks.TimeOrigin = map[bool]archives.TimeOrigin{true: archives.OriginArchive, false: archives.OriginPresent}[isPresent]
+			other, _, err := s.openArchive().PlanRestoreWithClocks(restoreTime, clocks)
+			require.NoError(s.t, err)
+			require.ErrorContains(s.t, target.RestoreArchive(s.Cluster, other), "--cluster-time")
 		}
 	})
 }

@@ -52,3 +52,9 @@
   replacement: 'if false {'
   package: testing/incident
   test: TestSyncDoesNotAwaitAbandonedEntries
+- name: clone_stores_no_batch
+  file: node/archiver/batch.go
+  text: 'if errors.Is(branchErr, archive.ErrCloned) {'
+  replacement: 'if false {'
+  package: testing/incident
+  test: TestCloneDoesNotTakeOverTheArchive

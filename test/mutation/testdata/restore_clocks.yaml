@@ -100,3 +100,9 @@
   replacement: 'sample.time <= maxTime || precedesStep && false'
   package: testing/incident
   test: TestRestoreAroundTheEndOfAnIgnoredJumpIsExactOrRefused
+- name: correct_clock_confirms_the_former_time
+  file: meta/clustertime/jump.go
+  text: 'k.corrections[node]; hasRenewal {'
+  replacement: 'k.corrections[node]; hasRenewal && correction != 0 && 2*len(k.corrections) <= len(k.offsets) {'
+  package: testing/incident
+  test: TestNewLeaderInheritsAJumpOfSomeRacks
