@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -127,8 +128,17 @@ func (c *Client) CheckStop(ctx context.Context, nodes []string) (*api.StopCheck,
 
 // Drain polls until node is safe to stop and holds no role, or ctx ends. It calls progress with each state.
 func (c *Client) Drain(ctx context.Context, node string, progress func(*api.DrainState)) (*api.DrainState, error) {
+	// A request may start the drain, so the one in flight at the deadline is awaited.
+	requestContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer cancel(nil)
+	defer context.AfterFunc(ctx, func() {
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			_ = sleep.ForDuration(requestContext, c.ElectionTimeout) // An error means that Drain has returned.
+		}
+		cancel(context.Cause(ctx))
+	})()
 	for {
-		state, err := callLeader[api.DrainState](ctx, c, api.PathDrain, api.Request{Node: node})
+		state, err := callLeader[api.DrainState](requestContext, c, api.PathDrain, api.Request{Node: node})
 		if err != nil || state.Done {
 			return state, err
 		}

@@ -189,3 +189,13 @@ func TestEmptyRestartNamesAQuarantinedCopy(t *testing.T) {
 		}
 	})
 }
+
+func TestSecondKeyLookupReadsTheTablesAgain(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		s.writeTable(120)
+		s.lookUpAndReadKeys(nil)
+		s.damageBlock(s.getManifest().Files[0], 1)
+		s.lookUpAndReadKeys(nil)
+		knownbug.ExpectSymptom(s.t, 3608, s.diagnosePartition(0).Loss == nil, "a lookup reuses the verification of the previous one, and misses a newer bad block")
+	})
+}

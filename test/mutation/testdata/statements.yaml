@@ -142,3 +142,9 @@
   replacement: 'reportedAt >= 0'
   package: testing/incident
   test: TestEmptyRestartNamesTheNodesThatAreStarting
+- name: drain_awaits_its_last_request
+  file: operator/admin/client_endpoints.go
+  text: 'callLeader[api.DrainState](requestContext,'
+  replacement: 'callLeader[api.DrainState](ctx,'
+  package: operator/admin
+  test: TestDrainAwaitsTheRequestThatOutlastsItsDeadline
