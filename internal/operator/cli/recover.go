@@ -22,7 +22,8 @@ func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover [--wait 5m | --dry-run] [--partition N [--accept-loss TOKEN]]",
 		Short: "Apply every proven recovery, or approve one loss report",
-		Long: `Apply every proven recovery. This never loses an acknowledged write, and is safe to interrupt and repeat.
+		Long: `Apply every proven recovery. Within the fault model this loses no acknowledged write. It is safe to interrupt
+and repeat.
 
 With --accept-loss, approve the loss report of one partition, which 'salvor diagnose --partition N' shows
 with its token. If the report has changed since, the token is refused. There is no bulk approval.
