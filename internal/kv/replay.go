@@ -125,7 +125,7 @@ func (r *replayRun) applyTransaction(scopeKey []byte) model.ReplayResult {
 	if r.view.Fail(err); r.view.GetError() != nil {
 		return model.ReplayFailedCommand
 	}
-	isRepeated, hadGap := false, false
+	isRepeated, hadGap, hasOmittedKey := false, false, false
 	for _, name := range names {
 		if r.keysByName[string(name)] == nil {
 			key := &replayedKey{name: name, Version: r.source.findKeyVersion(name)}
@@ -134,6 +134,8 @@ func (r *replayRun) applyTransaction(scopeKey []byte) model.ReplayResult {
 			r.keys, r.keysByName[string(name)] = append(r.keys, key), key
 			record := r.findRecord(name, recordLost, r.Decree)
 			isRepeated = record.Exists || isRepeated
+			// A copy lacks a key that a later lost write has replaced, and also one in a bad block.
+			hasOmittedKey = hasOmittedKey || !record.Exists && (origin == nil || isEarlier)
 			if numbers := decodeNumbers(record.Value); len(numbers) >= 2 {
 				r.resendDecree, hadGap = model.Decree(numbers[0]), hadGap || numbers[1] == 1
 			}
@@ -143,7 +145,9 @@ func (r *replayRun) applyTransaction(scopeKey []byte) model.ReplayResult {
 	if hadGap && r.IsCopy {
 		return model.ReplayFollowsEntry
 	}
-	if isRepeated {
+	if isRepeated && hasOmittedKey && r.resendDecree == 0 {
+		return model.ReplayPartlyRepeated
+	} else if isRepeated {
 		return model.ReplayRepeated
 	}
 	commands, result := r.selectCommands()

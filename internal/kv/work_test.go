@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -41,6 +42,15 @@ func TestLongLogIsIndexedInSeveralRuns(t *testing.T) {
 		p.runTransaction(lines, func() { runCount++ })
 		require.GreaterOrEqual(t, runCount, 8, "runs of %q", lines)
 	}
+}
+
+func TestFirstPlainReadOfALongLog(t *testing.T) {
+	p := newTestPartition(t)
+	for first := 0; first < 4*maxIndexedCount; first += 8192 {
+		p.appendTransaction("MSET" + formatNumbers(" k%d v", first, 8192))
+	}
+	p.machine.findCommittedVersion([]byte("k0"))
+	knownbug.ExpectSymptom(t, 3015, len(p.machine.committed.locations) > 2*maxIndexedCount, "one read indexes the whole log on the event loop")
 }
 
 // BenchmarkLargestTransactions measures how long one run occupies the event loop. A lease lasts 400 ms.

@@ -89,6 +89,7 @@ const (
 	ReplayFailedCommand
 	ReplayFollowsEntry
 	ReplayNotSuperseded
+	ReplayPartlyRepeated
 )
 
 var replayReasons = [...]string{
@@ -109,6 +110,7 @@ var replayReasons = [...]string{
 	ReplayFailedCommand:  "one of its commands fails on the present value of its key",
 	ReplayFollowsEntry:   "an earlier replay has applied log entries, and the checkpoint does not show whether later lost writes undid them",
 	ReplayNotSuperseded:  "a lost write replaces or removes a key that has changed since, and that may still hold older content",
+	ReplayPartlyRepeated: "an earlier replay from a checkpoint has applied only some of its keys",
 }
 
 // String returns the reason for the result. That of ReplayApplied is empty.

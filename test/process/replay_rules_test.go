@@ -51,6 +51,10 @@ func TestPrimaryRefusesEachUnsafeReplay(t *testing.T) {
 	requireResult(model.ReplayApplied, "SET copied 7", plain, model.Replay{Decree: 7, IsCopy: true, CounterIndexes: []int{0}})
 	requireResult(model.ReplayCopiedCounter, "INCR copied", plain, model.Replay{Decree: 6})
 	requireResult(model.ReplayApplied, "INCR copied", plain, model.Replay{Decree: 8, Mode: model.ReplayExact, ResendExpiry: 1})
+	requireResult(model.ReplayApplied, "MSET readable x", plain, model.Replay{Decree: 50, IsCopy: true})
+	requireResult(model.ReplayPartlyRepeated, "MSET readable x hidden x", plain, model.Replay{Decree: 50, IsCopy: true})
+	requireResult(model.ReplayApplied, "MSET replaced y", plain, model.Replay{Decree: 51, IsCopy: true})
+	requireResult(model.ReplayRepeated, "MSET readable x replaced x", plain, model.Replay{Decree: 50})
 	guards := []model.ReplayGuard{{Key: []byte("events")}}
 	requireResult(model.ReplayApplied, "RPUSH events old", plain, model.Replay{Decree: 10, Guards: guards})
 	requireResult(model.ReplayApplied, "RPUSH events last", plain, model.Replay{Decree: 13, Guards: guards})

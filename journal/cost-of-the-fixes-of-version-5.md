@@ -1,0 +1,12 @@
+# What the fixes of cluster version 5 cost in a power event
+
+`bench/outage.yaml` with `conditional_share: 0.1`, which adds expiring keys, ran with `salvor drill --tls` on an otherwise idle machine with 32 cores: 400 nodes and 48,000 partitions.
+`salvor diagnose` ran throughout, with pauses of 0.5 s. The two programs ran alternately, three times each, and every history passed its check. Figures are the median (range).
+
+| | 2832b2e1, before the fixes | 94f81f58 |
+| --- | --- | --- |
+| Time to writable, s | 2.92 (2.66-3.21) | 2.72 (2.50-2.94) |
+| Three copies, s | 7.76 (7.69-13.50) | 7.60 (7.16-8.29) |
+| Write p50 before the event, ms | 297 (289-358) | 305 (295-330) |
+
+The ranges overlap, so no cost shows. The host withheld CPU time in the first run of 2832b2e1. The write latency of a small cluster was not measured.
