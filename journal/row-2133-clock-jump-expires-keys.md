@@ -1,25 +1,31 @@
-# A short jump of the clocks deletes every key with an expiry (row 2133)
+# A short jump of the clocks deletes every key with an expiry (row 2133, partly open)
 
 **Found by** an independent check against public reports of other systems' bugs.
 
 **Symptom.** All clocks were a year ahead for 5 s. 500 keys that were due in 90 days expired, and a restore to a time before the jump lacked them too.
 
-**Cause.** The cluster time followed any step of the median. A restore started at the highest cluster time of the archive, whatever `--time` was.
+**Cause.** The cluster time follows any step of the median. A restore started at the highest cluster time of the archive, whatever `--time` was.
 
-**Fix.** The leader compares the median with its monotonic clock. It records a step of over 3 s as a jump, runs on its monotonic clock
-meanwhile, and raises `clock_jumped`. Nodes date their entries by the leader's time, so the jump reaches neither the archive nor a loss report. Each node also reports how far that time is from
-its wall clock, from which a new leader inherits the jump. `salvor clock confirm` accepts it.
+**Fixed: the restore.** `restore --time` refuses an archive whose cluster time is in the future, and `--cluster-time` chooses. No object tells whether the lead arose before the restore point,
+once the batches are deleted. `TestRestoreBeforeAJumpAheadKeepsTheKeysThatTheJumpHasExpired` shows it.
 
-A jump across a start of everything cannot be told from an outage. For that case, `restore --time` refuses an archive whose cluster time is in the future, and `--cluster-time` chooses.
-No object tells whether the lead arose before the restore point, once the batches are deleted.
+**Open: the running cluster.** `TestJumpOfAllClocksInARunningCluster` is its expected failure.
 
-The ignored clocks can be the right ones. So nodes mark such a period in the archive, and delete the marker only if the clocks return. A restore to a marked time asks which clock is meant.
+## The attempt that was reverted
 
-**Wrong guesses.** The first version had no markers. In a rerun of row 2132 it restored 500 of 1,600 keys without an error, as it does if the leader's first agreement falls into the jump.
-Holding from the first agreement: the median of three clocks that all differ counts as agreed, and was then held against the first two that did agree.
-Letting nodes vote with the time that they got from the leader: each renewal would add its delay.
+In 7af9bdc6, 869c8d77, 48d5e641 and 6815d0c5, the leader took a step of over 3 s against its monotonic clock for a jump. It kept the former time and raised an alarm, until the clocks returned
+or an operator confirmed. Nodes passed the jump to a new leader, and marked its period in the archive.
 
-**Tests.** `TestJumpOfAllClocksInARunningClusterDeletesNothing`, `TestRestoreIsExactAfterJumpsOfTheClocksInARunningCluster`, `TestRestoreBeforeAJumpAheadKeepsTheKeysThatTheJumpHasExpired`.
-Two older tests that let time pass by a jump now confirm it.
+One independent test found five bugs in that (among them rows 3401, 3402, 3404 and 3405). After their fixes, a second found five more, none of which the earlier code has:
 
-**Cost.** A cluster that starts with most clocks wrong needs `clock confirm` after their correction. Ignoring a jump needs cluster version 5.
+| Case | Result |
+| --- | --- |
+| The clocks start 2 h slow, and are corrected | The confirmation, or a restart, deletes the keys with an hour to live that were written since |
+| The same, and then a restore | It lacks those keys, or has deletes that follow `--time` |
+| The clocks start ahead, even those of two racks of five, and are corrected | The first reads delete old and new keys |
+| One node misses the confirmation | An election brings the wrong time back |
+| One wrong clock, and a metadata outage | Keys expire 3 to 5 s early |
+
+The mechanism assumes that the time before a jump is the right one. After a power cut the opposite is common, so these bugs are worse than the one that it fixed.
+
+**The invariant for another attempt.** While two times are in dispute, neither may destroy a key: only the earlier one is committed, a relative expiry counts from the later one, and a key that is due between them gets `TRYAGAIN`.

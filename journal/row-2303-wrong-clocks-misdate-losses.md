@@ -7,7 +7,7 @@
 **Cause.** The leader stored the end of the isolation timeout once, by its own clock, which only nodes could correct. Nothing compared the two ends of a window, or the time of an approval with that of its writes.
 
 **Fix.** While no node has reported, the leader reads the members' clocks. It dates a silence again once the clocks agree. A window whose ends are reversed loses both: the first version kept the later time as its end, which `TestPromises/auto/expiry_after_approval` showed to precede the lost writes.
-`--since` omits an approval only if its time, or that of a later event, is in order with the partition's history. A [running cluster ignores a jump](row-2133-clock-jump-expires-keys.md) altogether.
+`--since` omits an approval only if its time, or that of a later event, is in order with the partition's history.
 
 **Tests.** `TestSlowClockOfOneLeaderEndsNoLossWindow`, `TestLossWindowIgnoresTheTimeOfAWriteUnderClocksThatWereAhead`, `TestApprovalUnderClocksThatAreBehindIsListedSinceItsWrites`.
 

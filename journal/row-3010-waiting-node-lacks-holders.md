@@ -9,3 +9,5 @@ Found by an independent test of default marks under power cuts.
 **Fix.** After a search without any peer, the first peer brings the next search forward to half a second.
 
 **Test.** `TestNodeThatHasWaitedForItsPeersGetsHoldersWithinASecond`.
+
+**Open.** An independent test of this fix showed the same delay if two nodes wait together, since each then has one peer. No fix was tried for that.

@@ -14,3 +14,5 @@ was not questioned. And `after` omitted the last writes of an idle partition tha
 **Test.** `TestRestoreAroundTheEndOfAnIgnoredJumpIsExactOrRefused` draws histories for jumps of seconds and of hours that a confirmation, a restart or the loss of the cluster ends.
 
 **Cost.** Two more requests for each batch while a jump is ignored. After a jump back, a partition without a later write can report a gap although it is complete.
+
+**Withdrawn.** This was a bug of the attempt on [row 2133](row-2133-clock-jump-expires-keys.md). Its code and tests were reverted with that attempt.

@@ -11,3 +11,5 @@
 **Test.** `TestNewLeaderInheritsAJumpOfSomeRacks`.
 
 **Cost.** One field of cluster version 5.
+
+**Withdrawn.** This was a bug of the attempt on [row 2133](row-2133-clock-jump-expires-keys.md). Its code and tests were reverted with that attempt.

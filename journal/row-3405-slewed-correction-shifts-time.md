@@ -11,3 +11,5 @@
 **Test.** `TestGradualCorrectionEndsAJumpAndDeletesNothing`.
 
 **Cost.** After a long jump, a drift of over 3 s remains as a jump, which needs `clock confirm`.
+
+**Withdrawn.** This was a bug of the attempt on [row 2133](row-2133-clock-jump-expires-keys.md). Its code and tests were reverted with that attempt.

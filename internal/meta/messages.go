@@ -3,7 +3,6 @@ package meta
 import (
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
 	"github.com/pinecrest-freight/salvor/internal/meta/liveness"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -106,6 +105,3 @@ func (l *Leader) NeedsMemberClocks() bool { return l.clock.NeedsMemberClocks() }
 func (l *Leader) HandleMemberClock(name string, wallTime int64, requestedAt time.Duration) {
 	l.clock.HandleMemberClock(name, wallTime, requestedAt)
 }
-
-// ConfirmClockJump is `salvor clock confirm`.
-func (l *Leader) ConfirmClockJump() (api.ClockJump, error) { return l.clock.ConfirmClockJump() }

@@ -39,8 +39,6 @@ const (
 	PendingRestoreVersion ClusterVersion = 5
 	// MountCheckVersion permits wire.TaskPutNonce and wire.TaskFindNonce.
 	MountCheckVersion ClusterVersion = 5
-	// ClockJumpVersion permits wire.TimeReport.Correction and wire.TimeAssignment.Jump, without which no jump is ignored.
-	ClockJumpVersion ClusterVersion = 5
 	// OwnWritesVersion permits RestoreSource.TracksOwnWrites, and with it Manifest.OwnWriteFence and Evidence.HasOnlyRestoredWrites.
 	OwnWritesVersion ClusterVersion = 5
 	// ArchiveBacklogVersion permits the revision in a batch, and the messages and log records about unarchived entries.

@@ -85,7 +85,6 @@ func (n *Node) tickArchive() {
 		state.backlog = backlog.Backlog{}
 		return
 	}
-	state.archiver.SetClockJump(n.time.jump)
 	state.archiver.Tick(n.replicas, n.env.CommittedTime, n.lease.applied)
 	n.logBacklogRemovals()
 	switch cause := state.archiver.GetStats().Error; {

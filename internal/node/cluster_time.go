@@ -47,9 +47,7 @@ type timeState struct {
 	// agreementDeadline is 0 before the run's first renewal.
 	agreementDeadline time.Duration
 	// lead is how far renewal was ahead of the median wall clock, and lag how far it was behind the upper median.
-	lead, lag model.ClusterTime
-	// jump is the wire.TimeAssignment.Jump of that renewal.
-	jump        int64
+	lead, lag   model.ClusterTime
 	minEstimate model.ClusterTime
 	waiters     []timeWaiter
 	// awaited is the lowest expiry of a waiter that received has not passed, or 0.
@@ -108,18 +106,14 @@ func (s *timeState) measureDrift(elapsed, offset time.Duration) time.Duration {
 
 // GetWallTime replaces a wrong wall clock by the median one. Restores and loss reports select entries by this time.
 func (h replicaHost) GetWallTime() int64 {
-	return h.correctWallTime(time.Duration(h.driver.GetWallTime()))
-}
-
-func (n *Node) correctWallTime(own time.Duration) int64 {
-	state := &n.time
+	state, own := &h.time, time.Duration(h.driver.GetWallTime())
 	base, baseAt := state.renewal-state.lead, state.renewalSentAt
 	if state.renewal == 0 {
 		if base, baseAt = state.provisional, state.provisionalAt; base == 0 {
 			return int64(own)
 		}
 	}
-	elapsed := n.driver.Now() - baseAt
+	elapsed := h.driver.Now() - baseAt
 	median := time.Duration(base)*time.Millisecond + elapsed
 	if (own - median).Abs() > maxWallClockError+elapsed/100*model.MaxClockDriftPercent {
 		return int64(median)
@@ -174,7 +168,6 @@ func (n *Node) applyCurrentTime(assigned wire.TimeAssignment, sentAt time.Durati
 	}
 	n.time.renewal, n.time.renewalSentAt, n.time.lead, n.time.renewalOffset = current, sentAt, assigned.Lead, offset
 	n.time.lag = assigned.Lag
-	n.time.jump = assigned.Jump
 }
 
 // advanceRenewal follows a renewal without a time. The run then has every time that an earlier server has used, so it keeps only
@@ -231,9 +224,5 @@ func (n *Node) releaseTimeWaiters() {
 }
 
 func (n *Node) newTimeReport() wire.TimeReport {
-	report := wire.TimeReport{WallTime: n.driver.GetWallTime(), Awaited: n.time.awaited}
-	if n.time.renewal != 0 && n.identity.current.Definition.HasVersion(model.ClockJumpVersion) {
-		report.Correction, report.HasRenewal = n.correctWallTime(time.Duration(report.WallTime))-report.WallTime, true
-	}
-	return report
+	return wire.TimeReport{WallTime: n.driver.GetWallTime(), Awaited: n.time.awaited}
 }

@@ -10,11 +10,6 @@ type TimeReport struct {
 	WallTime int64
 	// Awaited is the lowest expiry that the node needs the committed time to pass, or 0.
 	Awaited model.ClusterTime
-	// Correction is the nanoseconds by which the last renewal's time, continued by the monotonic clock, is ahead of WallTime.
-	// It is 0 while the two agree. It needs model.ClockJumpVersion.
-	Correction int64
-	// HasRenewal tells that there is such a time. It needs model.ClockJumpVersion.
-	HasRenewal bool
 }
 
 // TimeAssignment is the part of an Assignment that concerns the cluster time.
@@ -31,6 +26,4 @@ type TimeAssignment struct {
 	Latest model.ClusterTime
 	// Lag is the milliseconds by which Current is behind the upper median of the wall clocks, at most 2 s. A time to live starts that much later.
 	Lag model.ClusterTime
-	// Jump is the nanoseconds by which the wall clocks have jumped from Current, or 0. It needs model.ClockJumpVersion.
-	Jump int64
 }

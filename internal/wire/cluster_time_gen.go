@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *TimeAssignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Committed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Committed")
@@ -42,7 +42,6 @@ func (z *TimeAssignment) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Lag")
 		return
 	}
-	o = msgp.AppendInt64(o, z.Jump)
 	return
 }
 
@@ -103,14 +102,6 @@ func (z *TimeAssignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Jump, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Jump")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -125,23 +116,21 @@ func (z *TimeAssignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TimeAssignment) Msgsize() (s int) {
-	s = 1 + z.Committed.Msgsize() + z.Current.Msgsize() + z.Lead.Msgsize() + z.Provisional.Msgsize() + z.Latest.Msgsize() + z.Lag.Msgsize() + msgp.Int64Size
+	s = 1 + z.Committed.Msgsize() + z.Current.Msgsize() + z.Lead.Msgsize() + z.Provisional.Msgsize() + z.Latest.Msgsize() + z.Lag.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *TimeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.WallTime)
 	o, err = z.Awaited.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Awaited")
 		return
 	}
-	o = msgp.AppendInt64(o, z.Correction)
-	o = msgp.AppendBool(o, z.HasRenewal)
 	return
 }
 
@@ -170,22 +159,6 @@ func (z *TimeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Correction, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Correction")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HasRenewal, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasRenewal")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -200,6 +173,6 @@ func (z *TimeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TimeReport) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + z.Awaited.Msgsize() + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.Int64Size + z.Awaited.Msgsize()
 	return
 }

@@ -380,11 +380,10 @@ func TestLostTransactionsAreReplayedOnceOrListed(t *testing.T) {
 	}
 }
 
-// expireKeys advances the clocks by two hours, and confirms that jump until keys have expired.
+// expireKeys advances the clocks by two hours, and waits until keys have expired.
 func (s lossScript) expireKeys(tag, keys string) {
 	require.NoError(s.t, s.ShiftClock(2*time.Hour, "all"))
 	require.Eventually(s.t, func() bool {
-		s.runCommand(new(any), "clock", "confirm")
 		return s.runTransaction(tag, "EXISTS "+keys) == "0"
 	}, testTimeout, 50*time.Millisecond)
 }

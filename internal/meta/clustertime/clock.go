@@ -1,7 +1,7 @@
 // Package clustertime derives the time that a metadata leader commits from the wall clocks of the nodes.
 //
 // The clock runs with the leader's monotonic clock, within the bounds on which the wall clocks agree. No single wall
-// clock moves it, and neither does a jump of all of them. It is a pure state machine.
+// clock moves it. It is a pure state machine.
 package clustertime
 
 import (
@@ -39,12 +39,6 @@ type Clock struct {
 	// isAgreed is set once offset has been confirmed by two wall clocks. Until then it is only a lower bound.
 	isAgreed   bool
 	aheadCount int
-	// jump is how far the wall clocks have jumped from offset, or 0.
-	jump time.Duration
-	// isCorroborated is set once an agreed offset continues the former leader's, has had two votes within Tolerance, or has lasted for
-	// minStableCount updates. The median of three need not be near another vote.
-	isCorroborated bool
-	agreedCount    int
 }
 
 // NoteCommitted keeps the clock running from committed, whatever the wall clocks show later.
@@ -117,14 +111,6 @@ func (c *Clock) Update(votes []Offset, own Offset) {
 		return
 	}
 	lower, upper := GetMedians(votes)
-	if c.isCorroborated {
-		c.jump = measureJump(c.offset, c.jump, lower, upper)
-	}
-	if c.isAgreed && c.jump != 0 { // A gradual correction would look like drift, so only the monotonic clock counts.
-		c.upper, c.aheadCount = c.offset, 0
-		return
-	}
-	lower, upper, own = lower-c.jump, upper-c.jump, own-c.jump
 	c.upper = upper
 	if c.aheadCount++; c.offset <= upper {
 		c.aheadCount = 0
@@ -137,9 +123,5 @@ func (c *Clock) Update(votes []Offset, own Offset) {
 		c.offset = lower
 	case c.aheadCount >= maxAheadCount:
 		c.offset, c.aheadCount = max(upper, min(own, c.offset-maxDriftStep)), 0
-	}
-	if c.isAgreed {
-		c.agreedCount++
-		c.isCorroborated = c.isCorroborated || c.jump != 0 || countCloseVotes(votes, c.offset+c.jump) >= 2 || c.agreedCount >= minStableCount
 	}
 }

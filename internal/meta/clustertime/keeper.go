@@ -39,8 +39,6 @@ type Keeper struct {
 	// readings holds each node's last reported wall clock, and offsets the last one that was certainly not late. An offset
 	// is a vote, so it ends when its node is down or a later reading contradicts it.
 	readings, offsets map[model.NodeID]Offset
-	// corrections holds the wire.TimeReport.Correction of each offset whose node has had a renewal.
-	corrections map[model.NodeID]time.Duration
 	// memberReadings is indexed by name. needsMemberClocks is set while the racks' votes are not decisive.
 	memberReadings    map[string]memberReading
 	needsMemberClocks bool
@@ -56,7 +54,6 @@ func NewKeeper(view *leadership.View, proposals *proposal.Queue, nodes *liveness
 	return &Keeper{
 		View: view, proposals: proposals, nodes: nodes, outbox: outbox, readings: map[model.NodeID]Offset{},
 		offsets: map[model.NodeID]Offset{}, memberReadings: map[string]memberReading{}, sentRenewals: map[model.NodeID]sentRenewals{},
-		corrections: map[model.NodeID]time.Duration{},
 	}
 }
 
@@ -90,9 +87,6 @@ func (k *Keeper) HandleTimeReport(session *liveness.Session, report wire.TimeRep
 	}
 	if report.WallTime != 0 && isRecent {
 		k.offsets[session.GetNode()] = k.readings[session.GetNode()]
-		if delete(k.corrections, session.GetNode()); report.HasRenewal {
-			k.corrections[session.GetNode()] = time.Duration(report.Correction)
-		}
 	} else if (k.readings[session.GetNode()] - k.offsets[session.GetNode()]).Abs() > Tolerance {
 		delete(k.offsets, session.GetNode())
 	}
@@ -116,10 +110,6 @@ func (k *Keeper) AdvanceClusterTime() {
 		maps.DeleteFunc(k.offsets, func(node model.NodeID, _ Offset) bool { return !k.nodes.GetSession(node).IsLive() })
 		own := k.getOwnOffset()
 		votes := k.listClockVotes(own)
-		if !k.clock.IsAgreed() {
-			k.clock.inheritJump(votes, k.findContinuedOffset())
-		}
-		k.clock.isCorroborated = k.clock.isCorroborated && k.State.Definition.HasVersion(model.ClockJumpVersion)
 		k.clock.Update(votes, own)
 		if len(votes) < 2 {
 			votes = append(votes, own)
@@ -155,7 +145,7 @@ func (k *Keeper) GetTimeAssignment(node model.NodeID) wire.TimeAssignment {
 	assignment := wire.TimeAssignment{Committed: k.State.Time}
 	if k.clock.IsAgreed() {
 		assignment.Current, assignment.Lead = k.clock.GetTime(k.Now()), model.ClusterTime(k.clock.GetLead(k.Now()).Milliseconds())
-		assignment.Lag, assignment.Jump = model.ClusterTime(k.clock.GetLag(k.Now()).Milliseconds()), int64(k.clock.jump)
+		assignment.Lag = model.ClusterTime(k.clock.GetLag(k.Now()).Milliseconds())
 	} else {
 		assignment.Provisional = k.getProvisionalTime(node)
 		if reading, isKnown := k.readings[node]; isKnown && k.latest-reading > Tolerance {

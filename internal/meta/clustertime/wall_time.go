@@ -83,7 +83,7 @@ func (k *Keeper) getOwnOffset() Offset {
 }
 
 func (k *Keeper) ListClockConditions() (conditions []api.Condition) {
-	clock, conditions := &k.clock, k.listJumpConditions()
+	clock := &k.clock
 	addCondition := func(subject, format string, difference time.Duration) {
 		if difference.Abs() > maxClockError {
 			conditions = append(conditions, api.NewCondition(api.ConditionClockWrong, subject, fmt.Sprintf(format, difference.Round(time.Second))))
@@ -96,7 +96,7 @@ func (k *Keeper) ListClockConditions() (conditions []api.Condition) {
 	}
 	for _, session := range k.nodes.ListSessions() {
 		if offset, isKnown := k.offsets[session.GetNode()]; isKnown && session.IsLive() {
-			addCondition(k.GetNodeName(session.GetNode()), format, clock.GetError(offset-clock.jump))
+			addCondition(k.GetNodeName(session.GetNode()), format, clock.GetError(offset))
 		}
 	}
 	return conditions

@@ -56,7 +56,6 @@ type Archiver struct {
 	batches   batchState
 	jobs      jobState
 	sweeps    sweepState
-	jumps     jumpState
 	seals     sealUploads
 	sync      syncState
 	tablePool transfer.WorkerPool

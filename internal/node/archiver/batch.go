@@ -154,7 +154,6 @@ func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
 	started, generation, node, run := *state, a.sync.generation, a.env.Node, a.env.Identity.Run
 	var chunks []archive.Chunk
 	header, served := a.newBatchHeader(parts, isFull)
-	updateMarkers, acceptMarkers := a.newMarkerUpdate()
 	checkBranch, isBranchKnown := a.newBranchCheck(), a.isBranchKnown()
 	var branchErr error
 	var err error
@@ -167,9 +166,9 @@ func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
 			err = branchErr
 			return
 		}
-		chunks, err = a.encodeParts(parts), updateMarkers()
-		if err == nil && (started.announcedNodeCount != len(definition.NodeNames) || started.announcedVersion != definition.Version ||
-			generation != started.storedGeneration) {
+		chunks = a.encodeParts(parts)
+		if started.announcedNodeCount != len(definition.NodeNames) || started.announcedVersion != definition.Version ||
+			generation != started.storedGeneration {
 			err = a.archive.PutDescriptor(definition)
 		}
 		if err == nil {
@@ -182,7 +181,6 @@ func (a *Archiver) startBatch(parts []batchPart, isFull bool) {
 		}
 		state.announcedNodeCount, state.storedClusterTime = len(definition.NodeNames), started.clusterTime
 		state.storedGeneration, state.announcedVersion = generation, definition.Version
-		acceptMarkers()
 		for _, s := range served {
 			s.listedGeneration, s.isListed = generation, true
 		}
@@ -226,13 +224,11 @@ func (a *Archiver) UploadLastBatches(done func(error)) {
 		batches, headers = append(batches, parts), append(headers, &archive.LogHeader{ClusterTime: a.batches.clusterTime, Revision: a.batches.revision})
 	}
 	node, run, firstSequence := a.env.Node, a.env.Identity.Run, a.batches.sequence+1
-	updateMarkers, _ := a.newMarkerUpdate()
 	lastErr := a.batches.failure.err
 	a.runRequests(func() (err error) {
 		if errors.Is(lastErr, archive.ErrCloned) {
 			return lastErr
 		}
-		err = updateMarkers()
 		for index := 0; err == nil && index < len(batches); index++ {
 			err = a.archive.PutBatch(node, run, firstSequence+uint64(index), headers[index], a.encodeParts(batches[index]))
 		}

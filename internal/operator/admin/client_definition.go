@@ -30,8 +30,3 @@ func (c *Client) SetSettings(ctx context.Context, assignments []string) (*api.Se
 func (c *Client) FinalizeUpgrade(ctx context.Context) (*api.Upgrade, error) {
 	return callLeader[api.Upgrade](ctx, c, api.PathFinalizeUpgrade, api.Request{})
 }
-
-// ConfirmClockJump makes the cluster time follow a jump of the wall clocks.
-func (c *Client) ConfirmClockJump(ctx context.Context) (*api.ClockJump, error) {
-	return callLeader[api.ClockJump](ctx, c, api.PathConfirmClock, api.Request{})
-}

@@ -46,48 +46,6 @@ func newStepError(partition model.PartitionID, step archive.ClockStep) error {
 		partition, formatTime(step.From), formatTime(step.To), archive.BeforeStep, archive.AfterStep)}
 }
 
-// timeSelection is a requested time on the scale of the entries.
-type timeSelection struct {
-	entryTime int64
-	// side is that of entryTime for any step in the entries.
-	side archive.StepSide
-	// preceding is nil unless the requested time follows a jump whose entries have later times.
-	preceding *archive.ClockJump
-}
-
-// selectEntryTime converts maxTime. lastUploadTime is that of the archive's newest batch.
-func (c Clocks) selectEntryTime(maxTime int64, markers []archive.ClockJump, lastUploadTime int64) (timeSelection, error) {
-	selection := timeSelection{entryTime: maxTime, side: c.StepSide}
-	for index := 0; index < len(markers) && maxTime != archive.Latest; index++ {
-		jump := markers[index].Join(markers)
-		keptTime, first, last := maxTime-jump.Size, jump.First-archive.JumpSlack, jump.Last+archive.JumpSlack
-		followsStart := keptTime >= first && min(keptTime, maxTime) <= last // After a jump back, that lasts until the clocks have caught up.
-		isUnended := jump.ConfirmationCount == 0 && jump.First <= lastUploadTime && lastUploadTime <= jump.Last
-		switch {
-		case !followsStart && (maxTime < first || maxTime > last):
-		case c.StepSide == "":
-			return selection, &ClockError{fmt.Sprintf("nothing was changed: that time is ambiguous, because most wall clocks jumped by %v at %s, and the cluster "+
-				"kept its former time. If your time is by the clocks before that jump, pass --clock-step %s. If the jump corrected them, pass --clock-step %s",
-				time.Duration(jump.Size).Round(time.Second), formatTime(jump.First), archive.BeforeStep, archive.AfterStep)}
-		case c.StepSide == archive.BeforeStep || !followsStart:
-		case keptTime > jump.Last && !isUnended: // The entries at that time had the time of the wall clocks again.
-			if jump.Size < 0 {
-				selection.preceding = &jump
-			}
-		case jump.Size < 0: // The entries were ahead, until their times fell at a confirmation.
-			return timeSelection{entryTime: keptTime, side: archive.BeforeStep}, nil
-		default: // The entries were behind, since their times fell at a start.
-			return timeSelection{entryTime: keptTime, side: archive.AfterStep}, nil
-		}
-	}
-	return selection, nil
-}
-
-// mayPrecede reports whether the entry after cut may be of the preceding jump, although no later time shows that.
-func (s timeSelection) mayPrecede(cut archive.Cut) bool {
-	return s.preceding != nil && cut.Step == nil && s.preceding.First-archive.JumpSlack <= cut.NextTime && cut.NextTime <= s.preceding.Last
-}
-
 // selectClusterTime returns api.RestoreRequest.ClusterTime. A lead of highest may have arisen before maxTime, so that the restored
 // expiries include it, or afterwards, so that it would expire keys which are not due.
 func (c Clocks) selectClusterTime(highest model.ClusterTime, maxTime int64) (model.ClusterTime, error) {

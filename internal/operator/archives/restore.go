@@ -10,7 +10,6 @@ import (
 
 const (
 	causeArchiveEnd     = "its archive ends there, and later writes are unknown"
-	causeUnorderedWrite = "its next write may be from before the clocks jumped back, or from after that time"
 	causeVoidCheckpoint = "its only checkpoint has a write that an approval abandoned, which --allow-gaps restores too"
 )
 
@@ -31,29 +30,19 @@ func (s *Source) PlanRestoreWithClocks(maxTime int64, clocks Clocks) (*api.Resto
 	if err != nil {
 		return nil, nil, err
 	}
-	jumps, err := s.archive.ListClockJumps()
-	if err != nil {
-		return nil, nil, err
-	}
-	selection, err := clocks.selectEntryTime(maxTime, jumps, lastUploads.GetWallTime())
-	if err != nil {
-		return nil, nil, err
-	}
 	err = s.visitPartitions(func(partition model.PartitionID, index *archive.Index, damage error) error {
 		if damage != nil {
 			gaps[partition] = listGaps(partition, nil, damage, lastUploads)
 			return nil
 		}
-		plan, err := s.planPartition(partition, index, selection, lastUploads)
+		plan, err := s.planPartition(partition, index, maxTime, clocks.StepSide, lastUploads)
 		if request.Partitions[partition].Position = plan.point.Position; index.GetRecord() != nil {
 			request.Partitions[partition].Record = model.Append(nil, index.GetRecord())
 		}
 		gaps[partition], completeTimes[partition] = plan.gaps, plan.completeAt
 		return err
 	})
-	if completeAt := slices.Min(completeTimes); completeAt != 0 {
-		request.CompleteUntil = convertTime(completeAt + (maxTime - selection.entryTime))
-	}
+	request.CompleteUntil = convertTime(slices.Min(completeTimes))
 	if err == nil { // A key of a restored entry may have expired since the first reading.
 		lastUploads, err = s.archive.ReadLastUploads(s.NodeCount)
 	}
@@ -73,9 +62,9 @@ type partitionPlan struct {
 }
 
 func (s *Source) planPartition(
-	partition model.PartitionID, index *archive.Index, selection timeSelection, lastUploads archive.LastUploads,
+	partition model.PartitionID, index *archive.Index, maxTime int64, side archive.StepSide, lastUploads archive.LastUploads,
 ) (partitionPlan, error) {
-	plan, err := selectPoint(partition, index, selection, lastUploads)
+	plan, err := selectPoint(partition, index, maxTime, side, lastUploads)
 	if record := index.GetRecord(); err != nil || len(plan.gaps) == 0 || record == nil || len(record.LostEntries) == 0 {
 		return plan, err
 	}
@@ -83,7 +72,7 @@ func (s *Source) planPartition(
 	if index, err = s.fallback.ReadIndex(partition, index.GetRecord()); err != nil {
 		return plan, err
 	}
-	fallback, err := selectPoint(partition, index, selection, lastUploads)
+	fallback, err := selectPoint(partition, index, maxTime, side, lastUploads)
 	if fallback.point.Position.Decree <= plan.point.Position.Decree {
 		return plan, err
 	}
@@ -94,8 +83,7 @@ func (s *Source) planPartition(
 	return fallback, err
 }
 
-func selectPoint(partition model.PartitionID, index *archive.Index, selection timeSelection, lastUploads archive.LastUploads) (partitionPlan, error) {
-	maxTime, side := selection.entryTime, selection.side
+func selectPoint(partition model.PartitionID, index *archive.Index, maxTime int64, side archive.StepSide, lastUploads archive.LastUploads) (partitionPlan, error) {
 	cut, err := index.LocateTime(maxTime, side)
 	if err != nil {
 		return partitionPlan{}, err
@@ -114,8 +102,6 @@ func selectPoint(partition model.PartitionID, index *archive.Index, selection ti
 	switch ranges := index.ListRanges(); {
 	case !found && len(ranges) > 0:
 		gaps, completeAt = []Gap{{Partition: partition, To: convertTime(ranges[0].First.Time)}}, 0
-	case selection.mayPrecede(cut):
-		gaps, completeAt = append(gaps, Gap{Partition: partition, From: convertTime(point.Time), To: convertTime(cut.NextTime), Cause: causeUnorderedWrite}), point.Time
 	case len(gaps) > 0 && gaps[0].To != nil:
 		completeAt = point.Time
 	case len(gaps) == 0 && maxTime != archive.Latest && maxTime > completeAt:

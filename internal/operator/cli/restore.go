@@ -46,7 +46,7 @@ archive's key hash. Its nodes read the store themselves, and go on after --wait.
 	addSourceFlags(command, "the store, as `URL`")
 	maxTime := addParsedFlag(command, "time", "omit the writes after `T`, in RFC 3339 (default: the latest point)", parseRestoreTime)
 	allowsGaps := command.Flags().Bool("allow-gaps", false, "restore a partition that has a gap at that time to its last position before the gap")
-	stepSide := addChoiceFlag(command, "clock-step", "`SIDE`: before or after, if the old cluster's clocks jumped and --time is ambiguous",
+	stepSide := addChoiceFlag(command, "clock-step", "`SIDE`: before or after, if the old cluster's clocks stepped back and --time is ambiguous",
 		string(archive.BeforeStep), string(archive.AfterStep))
 	timeOrigin := addChoiceFlag(command, "cluster-time", "`ORIGIN` of the time by which keys expire, if the archive's is in the future: archive or present",
 		string(archives.OriginArchive), string(archives.OriginPresent))

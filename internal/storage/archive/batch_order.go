@@ -109,11 +109,3 @@ func (u LastUploads) GetLead(index *Index) (lead time.Duration) {
 	}
 	return lead
 }
-
-// GetWallTime returns that of the batch with the newest metadata revision, or 0.
-func (u LastUploads) GetWallTime() int64 {
-	if len(u.times) == 0 {
-		return 0
-	}
-	return slices.MaxFunc(u.times, compareBatchTimes).wallTime
-}

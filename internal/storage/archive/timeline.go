@@ -33,8 +33,6 @@ type Cut struct {
 	Through model.Decree
 	// Step is nil unless the time is ambiguous. Through then depends on the StepSide, and is that of BeforeStep without one.
 	Step *ClockStep
-	// NextTime is that of the first entry after Through, or 0. It is set only without a Step.
-	NextTime int64
 }
 
 // timeSample is the time of the entry at decree, or the highest of an unread extent that ends there.
@@ -61,23 +59,13 @@ func (x *Index) LocateTime(maxTime int64, side StepSide) (Cut, error) {
 		cut.Through = samples.findCut(maxTime, x.current.Load().statedEnds).Through
 		return cut, err
 	}
-	cut.Through = samples.findEndAfterStep(maxTime, x.current.Load().statedEnds)
-	return cut, err
-}
-
-// findEndAfterStep returns the decree of the last sample that is at or before maxTime, or that precedes a step, as maxTime follows that.
-func (t timeline) findEndAfterStep(maxTime int64, stated []statedEnd) model.Decree {
-	lowest := int64(Latest)
-	for _, sample := range slices.Backward(t) {
-		precedesStep := lowest < sample.time-clockTolerance || slices.ContainsFunc(stated, func(end statedEnd) bool {
-			return end.validDecree >= sample.decree && end.time < sample.time-clockTolerance
-		})
-		if sample.time <= maxTime || precedesStep {
-			return sample.decree
+	cut.Through = 0
+	for _, sample := range samples {
+		if sample.time <= maxTime {
+			cut.Through = sample.decree
 		}
-		lowest = min(lowest, sample.time)
 	}
-	return 0
+	return cut, err
 }
 
 func (x *Index) readTimeline(maxTime int64, readsAll bool) (timeline, error) {
@@ -130,7 +118,7 @@ func (t timeline) findCut(maxTime int64, stated []statedEnd) Cut {
 	if next < 0 {
 		next = len(t)
 	} else {
-		cut = Cut{max(t[next].decree, 1) - 1, t[next:].findStepAfterStart(maxTime, stated), t[next].time}
+		cut = Cut{max(t[next].decree, 1) - 1, t[next:].findStepAfterStart(maxTime, stated)}
 	}
 	if earlier, isBehind := t[:next].findStepBeforeEnd(maxTime, stated); isBehind {
 		return earlier
@@ -165,7 +153,7 @@ func (t timeline) findStepBeforeEnd(maxTime int64, stated []statedEnd) (Cut, boo
 		hasCaughtUp := slices.ContainsFunc(stated, func(end statedEnd) bool {
 			return end.validDecree >= last.decree && sample.time <= end.time && end.time <= maxTime
 		})
-		return Cut{Through: sample.decree, Step: &ClockStep{sample.time, t[index+1].time}}, !hasCaughtUp
+		return Cut{sample.decree, &ClockStep{sample.time, t[index+1].time}}, !hasCaughtUp
 	}
 	return Cut{}, false
 }

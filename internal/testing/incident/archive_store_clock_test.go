@@ -29,7 +29,7 @@ func TestJumpOfTheStoresClockStopsNoSweepAndExpiresNothing(t *testing.T) {
 		}
 
 		// The simulation's monitor fails if a deletion removes a position within the retention.
-		s.shiftAndConfirmClocks(2 * time.Hour)
+		s.ShiftAllWallClocks(2 * time.Hour)
 		for range 5 {
 			s.writeTable(3)
 			require.NoError(s.t, s.SyncArchive())

@@ -284,7 +284,6 @@ func TestWallClockJumpExpiresNothingInTheArchive(t *testing.T) {
 		require.NoError(s.t, s.Store.Delete(s.listObjects(".batch")))
 		s.a.ShiftWallClock(time.Hour)
 		s.ShiftAllWallClocks(time.Hour)
-		s.confirmClockJump(time.Hour)
 		s.Run(15 * time.Second)
 		require.True(s.t, s.isRestorable(writes[0]))
 	})

@@ -48,10 +48,10 @@ func TestLateHeartbeatsAtANewLeaderShortenNoTTL(t *testing.T) {
 func TestElectionDoesNotRewindAClusterTimeThatIsAhead(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		first := s.writeExpiringKey(time.Minute)
-		s.shiftAndConfirmClocks(time.Hour)
+		s.ShiftAllWallClocks(time.Hour)
 		s.Run(observationPeriod)
 		s.requireAbsent(first)
-		s.shiftAndConfirmClocks(-time.Hour)
+		s.ShiftAllWallClocks(-time.Hour)
 		s.Run(20 * time.Second)
 		const ttl, maxLateness = 5 * time.Second, 3 * time.Second
 		write := s.writeExpiringKey(ttl)

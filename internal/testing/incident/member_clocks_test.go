@@ -104,7 +104,6 @@ func TestExpiredKeyStaysHiddenWhenTheLaterClockFallsSilent(t *testing.T) {
 	})
 }
 
-// Before model.ClockJumpVersion, the cluster time follows two such votes.
 func TestSilentMemberDoesNotVoteWithItsFormerClock(t *testing.T) {
 	runInBothVersions(t, func(s *scenario) {
 		s.configureMembers("member0:1")

@@ -22,18 +22,6 @@
   replacement: 'false &&'
   package: testing/incident
   test: TestRestoreBeforeAJumpAheadKeepsTheKeysThatTheJumpHasExpired
-- name: cluster_time_ignores_a_jump
-  file: meta/clustertime/clock.go
-  text: 'c.jump = measureJump(c.offset, c.jump, lower, upper)'
-  replacement: 'c.jump = 0'
-  package: testing/incident
-  test: TestJumpOfAllClocksInARunningClusterDeletesNothing
-- name: new_leader_inherits_a_jump
-  file: meta/clustertime/keeper.go
-  text: 'k.findContinuedOffset()'
-  replacement: 'nil'
-  package: testing/incident
-  test: TestJumpOfAllClocksInARunningClusterDeletesNothing
 - name: silence_is_dated_again_by_agreed_clocks
   file: meta/liveness/isolation.go
   text: 'isClockAgreed && state.uncheckedAt != 0'
@@ -58,51 +46,3 @@
   replacement: ''
   package: testing/incident
   test: TestApprovalUnderClocksThatAreBehindIsListedSinceItsWrites
-- name: ignored_jump_is_marked_in_the_archive
-  file: node/archiver/clock_jumps.go
-  text: 'err = a.archive.PutClockJump(due[index])'
-  replacement: 'err = nil'
-  package: testing/incident
-  test: TestRestoreAsksAboutATimeAtWhichTheClusterIgnoredItsClocks
-- name: confirmed_jump_keeps_its_markers
-  file: node/archiver/clock_jumps.go
-  text: 'state.current.Size != 0 && isConfirmed'
-  replacement: 'false && isConfirmed'
-  package: testing/incident
-  test: TestRestoreAsksAboutATimeAtWhichTheClusterIgnoredItsClocks
-- name: inherited_jump_is_measured_again
-  file: meta/clustertime/clock.go
-  text: '|| c.jump != 0 ||'
-  replacement: '||'
-  package: testing/incident
-  test: TestCorrectionOfUnequalJumpsAfterAnElectionDeletesNothing
-- name: stable_median_is_held
-  file: meta/clustertime/clock.go
-  text: 'c.agreedCount >= minStableCount'
-  replacement: 'false'
-  package: testing/incident
-  test: TestJumpOfClocksThatAreSecondsApartDeletesNothing
-- name: time_after_a_jump_is_not_converted
-  file: operator/archives/clocks.go
-  text: 'keptTime > jump.Last && !isUnended'
-  replacement: 'keptTime > last && !isUnended'
-  package: testing/incident
-  test: TestRestoreAroundTheEndOfAnIgnoredJumpIsExactOrRefused
-- name: time_after_an_unended_jump_is_converted
-  file: operator/archives/clocks.go
-  text: 'jump.ConfirmationCount == 0 && jump.First <= lastUploadTime'
-  replacement: 'false && jump.First <= lastUploadTime'
-  package: testing/incident
-  test: TestRestoreAroundTheEndOfAnIgnoredJumpIsExactOrRefused
-- name: writes_before_a_step_precede_a_time_after_it
-  file: storage/archive/timeline.go
-  text: 'sample.time <= maxTime || precedesStep'
-  replacement: 'sample.time <= maxTime || precedesStep && false'
-  package: testing/incident
-  test: TestRestoreAroundTheEndOfAnIgnoredJumpIsExactOrRefused
-- name: correct_clock_confirms_the_former_time
-  file: meta/clustertime/jump.go
-  text: 'k.corrections[node]; hasRenewal {'
-  replacement: 'k.corrections[node]; hasRenewal && correction != 0 && 2*len(k.corrections) <= len(k.offsets) {'
-  package: testing/incident
-  test: TestNewLeaderInheritsAJumpOfSomeRacks
