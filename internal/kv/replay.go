@@ -250,9 +250,14 @@ func (r *replayRun) hasOlderContent(key *replayedKey) bool {
 
 // hasRepeatedElement reports whether the replay or the resend of an earlier lost transaction has created or written a collection.
 func (r *replayRun) hasRepeatedElement(key *replayedKey, incarnation model.Decree) bool {
+	return r.repeatsEarlierWrite(key, incarnation, r.Decree) || r.hasMergeBelow(key, incarnation, r.Decree)
+}
+
+// hasMergeBelow reports whether a transaction below lostDecree has been resent or merged into the collection of key.
+func (r *replayRun) hasMergeBelow(key *replayedKey, incarnation, lostDecree model.Decree) bool {
 	record := r.findRecord(key.name, recordMerge, 0)
 	lost := decodeNumbers(record.Value)
-	return r.repeatsEarlierWrite(key, incarnation, r.Decree) || len(lost) > 0 && record.Decree >= incarnation && model.Decree(lost[0]) < r.Decree
+	return len(lost) > 0 && record.Decree >= incarnation && model.Decree(lost[0]) < lostDecree
 }
 
 // hasReplayedIncrement reports whether the changed element name includes an increment that precedes the lost assignment.
@@ -389,7 +394,8 @@ func (r *replayRun) checkGuards() model.ReplayResult {
 		}
 		// A checkpoint has no record of the lost write that has removed what a resend has created again.
 		if r.IsCopy && incarnation > r.Since &&
-			(r.repeatsEarlierWrite(key, incarnation, guard.LostIncarnation) || r.repeatsEarlierWrite(key, key.Decree, guard.LostIncarnation)) {
+			(r.repeatsEarlierWrite(key, incarnation, guard.LostIncarnation) || r.repeatsEarlierWrite(key, key.Decree, guard.LostIncarnation) ||
+				r.hasMergeBelow(key, incarnation, guard.LostIncarnation)) {
 			return model.ReplayNotSuperseded
 		}
 		if r.IsCopy && guard.LostIncarnation != 0 && incarnation != 0 {

@@ -81,6 +81,12 @@ func TestPrimaryRefusesEachUnsafeReplay(t *testing.T) {
 	requireResult(model.ReplayNotSuperseded, "HSET restored g b", plain, model.Replay{
 		Decree: 23, IsCopy: true, Guards: []model.ReplayGuard{{Key: []byte("restored"), LostIncarnation: 23}},
 	})
+	runWrite("HSET merged later a")
+	requireResult(model.ReplayApplied, "HSET merged deleted a", plain, model.Replay{Decree: 40, IsCopy: true})
+	runWrite("HSET merged later b")
+	requireResult(model.ReplayNotSuperseded, "HSET merged first a", plain, model.Replay{
+		Decree: 42, IsCopy: true, Guards: []model.ReplayGuard{{Key: []byte("merged"), LostIncarnation: 42}},
+	})
 	for _, invalid := range [][]byte{[]byte("garbage"), model.Append(nil, &plain)} {
 		_, err := sendReplay("INCR new", plain, model.Replay{Decree: 9, Following: []model.ReplayPart{{Key: []byte("new"), Transaction: invalid}}})
 		require.ErrorIs(t, err, router.ErrInvalid)
