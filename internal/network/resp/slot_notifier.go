@@ -20,6 +20,9 @@ const (
 	isolationCheckInterval = time.Second
 	// introductionDelay is the time for node-redis to connect to a new owner. Until then it refuses a second push that names that node.
 	introductionDelay = 500 * time.Millisecond
+	// firstRepetitionTick and lastRepetitionTick count the isolation checks between a node's departure and the repetitions of its push.
+	// The first leaves node-redis time to apply the original, and the last outlasts the 5 s that it allows a connection attempt.
+	firstRepetitionTick, lastRepetitionTick = 4, 8
 )
 
 // slotNotifier sends the RESP3 push SMIGRATED when slots move. node-redis applies it, and go-redis can ask for the slots if its
@@ -65,12 +68,16 @@ func (n *slotNotifier) removeSubscriber(subscriber *pipeline) {
 func (s *Server) followSlots(announced *topology) {
 	ticker := time.NewTicker(isolationCheckInterval)
 	defer ticker.Stop()
+	departures := departureAges{}
 	for {
 		select {
 		case <-s.readCtx.Done():
 			return
 		case <-s.router.GetRouteChanges():
 		case <-ticker.C:
+			if pushes := departures.appendRepetitions(nil, announced); len(pushes) > 0 {
+				s.slotNotifier.pushToSubscribers(pushes)
+			}
 			if announced == nil || announced.isIsolated == s.router.IsIsolated() {
 				continue
 			}
@@ -83,6 +90,7 @@ func (s *Server) followSlots(announced *topology) {
 		}
 		if announced != nil && current != nil {
 			s.slotNotifier.pushToSubscribers(appendMigrations(nil, announced, current))
+			departures.recordChange(announced, current)
 		}
 		announced = cmp.Or(current, announced)
 		_ = sleep.ForDuration(s.readCtx, failoverPollInterval)
@@ -115,7 +123,7 @@ func appendIntroduction(output []byte, previous, current *topology) []byte {
 func appendMigrations(output []byte, previous, current *topology) []byte {
 	for index, before := range previous.nodes {
 		if node := current.nodes[index]; before.IsServing && !node.IsServing {
-			output = current.appendMigration(output, xxh3.HashString(fmt.Sprint(index, node.LastChange)), index, includeAll)
+			output = current.appendDeparture(output, index, 0)
 		} else if index == current.self {
 			output = current.appendMigration(output, rand.Uint64(), index, func(slot int) bool {
 				return previous.owners[slot] == index && current.owners[slot] != index
@@ -123,6 +131,45 @@ func appendMigrations(output []byte, previous, current *topology) []byte {
 		}
 	}
 	return output
+}
+
+// departureAges maps the index of each node that has recently ceased to serve to the number of isolation checks since then.
+type departureAges map[int]int
+
+func (d departureAges) recordChange(previous, current *topology) {
+	for index := range previous.nodes {
+		if current.isServing(index) {
+			delete(d, index)
+		} else if previous.isServing(index) {
+			d[index] = 0
+		}
+	}
+}
+
+// appendRepetitions increments each age, and appends the push of each departure that is due for a repetition.
+//
+// node-redis aborts a push that names a node to which it is still connecting, and ignores that ID afterwards. A client that has
+// applied the push no longer knows its source, and skips the repetitions.
+func (d departureAges) appendRepetitions(output []byte, announced *topology) []byte {
+	for index := range d {
+		d[index]++
+		if d[index] == firstRepetitionTick || d[index] == lastRepetitionTick {
+			output = announced.appendDeparture(output, index, d[index])
+		}
+		if d[index] == lastRepetitionTick {
+			delete(d, index)
+		}
+	}
+	return output
+}
+
+// appendDeparture appends the push of all slots from source, which has ceased to serve. All nodes compute the same ID for one age.
+func (t *topology) appendDeparture(output []byte, source, age int) []byte {
+	identity := fmt.Sprint(source, t.nodes[source].LastChange)
+	if age > 0 {
+		identity = fmt.Sprint(identity, "/", age)
+	}
+	return t.appendMigration(output, xxh3.HashString(identity), source, includeAll)
 }
 
 // appendMigration appends the push of the slots that includes accepts from the node source to their owners, if there are any.
