@@ -10,4 +10,4 @@ Found by an independent test of the data types on real processes.
 
 **Test.** `TestLongLogIsIndexedInSeveralRuns`, which also compares the replies with the reference.
 
-**Open.** The index of plain reads is still built at once ([row 3015](row-3015-first-get-indexes-the-log.md)).
+The index of plain reads had the same fault ([row 3015](row-3015-first-get-indexes-the-log.md)).

@@ -30,25 +30,56 @@ func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data
 type keyIndex struct {
 	locations map[string]location
 	end       int
+	progress  IndexProgress
 }
 
-// findVersion extends the index to all of entries, and returns the newest state of key in them.
-func (x *keyIndex) findVersion(entries []model.Entry, key []byte) (version table.Version, isFound bool) {
+// extend adds entries within the budget of env, and reports whether the index covers them all.
+func (x *keyIndex) extend(env *Environment, entries []model.Entry) bool {
+	if x.end >= len(entries) {
+		x.progress = IndexProgress{}
+		return true
+	}
 	if x.locations == nil {
 		x.locations = make(map[string]location)
 	}
-	for ; x.end < len(entries); x.end++ {
-		entry := &entries[x.end]
-		for offset, operation := range entry.Operations() {
-			if isUserOperation(entry, &operation) {
-				x.locations[viewString(operation.Key)] = location{int32(x.end), int32(offset)}
+	return env.ExtendIndex(&x.progress, func(limit int) (count int, isCurrent bool) {
+		for ; x.end < len(entries) && count < limit; x.end++ {
+			entry := &entries[x.end]
+			for offset, operation := range entry.Operations() {
+				if count++; isUserOperation(entry, &operation) {
+					x.locations[viewString(operation.Key)] = location{int32(x.end), int32(offset)}
+				}
 			}
 		}
+		return count, x.end == len(entries)
+	})
+}
+
+// findVersion returns the newest state of key in entries, which the index covers.
+func (x *keyIndex) findVersion(entries []model.Entry, key []byte) (version table.Version, isFound bool) {
+	if x.end < len(entries) {
+		panic("violated invariant: a lookup follows a complete ExtendKeyIndex")
 	}
 	if found, isFound := x.locations[string(key)]; isFound {
 		return found.getVersion(entries), true
 	}
 	return table.Version{}, false
+}
+
+// ExtendKeyIndex must return true before each StartRead of a key and each FindLastWrite. Otherwise the caller continues with
+// AwaitIndexBudget.
+func (m *Machine) ExtendKeyIndex(includesUncommitted bool) bool {
+	entries, committedCount := m.log.GetLogEntries()
+	if !m.committed.extend(m.env, entries[:committedCount]) {
+		return false
+	}
+	if !includesUncommitted {
+		return true
+	}
+	if m.uncommitted.end <= committedCount {
+		m.uncommitted = keyIndex{end: committedCount, progress: m.uncommitted.progress}
+	}
+	return m.uncommitted.extend(m.env, entries)
 }
 
 // findCommittedVersion returns the state of key after the committed entries, if one of them writes it.
@@ -60,9 +91,6 @@ func (m *Machine) findCommittedVersion(key []byte) (version table.Version, isFou
 // findLoggedVersion is findCommittedVersion for all entries.
 func (m *Machine) findLoggedVersion(key []byte) (version table.Version, isFound bool) {
 	entries, committedCount := m.log.GetLogEntries()
-	if m.uncommitted.end <= committedCount {
-		m.uncommitted = keyIndex{end: committedCount}
-	}
 	if committedCount < len(entries) {
 		if version, isFound = m.uncommitted.findVersion(entries, key); isFound {
 			return version, true

@@ -17,7 +17,8 @@ type Environment struct {
 	// CommittedTime is the cluster time by which keys expire. It is durable on the metadata service and on this node.
 	CommittedTime model.ClusterTime
 
-	runner runner
+	runner  runner
+	indexes indexBudget
 }
 
 // Log is the history of one partition.

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -49,8 +48,19 @@ func TestFirstPlainReadOfALongLog(t *testing.T) {
 	for first := 0; first < 4*maxIndexedCount; first += 8192 {
 		p.appendTransaction("MSET" + formatNumbers(" k%d v", first, 8192))
 	}
-	p.machine.findCommittedVersion([]byte("k0"))
-	knownbug.ExpectSymptom(t, 3015, len(p.machine.committed.locations) > 2*maxIndexedCount, "one read indexes the whole log on the event loop")
+	for indexedCount := 0; ; indexedCount = len(p.machine.committed.locations) {
+		isCurrent := false
+		for range 100 { // All reads of one iteration share the budget.
+			isCurrent = p.machine.ExtendKeyIndex(false)
+		}
+		require.LessOrEqual(t, len(p.machine.committed.locations)-indexedCount, maxIndexedCount)
+		if isCurrent {
+			break
+		}
+		p.cluster.RunCall(p.machine.env.AwaitIndexBudget)
+	}
+	_, isFound := p.machine.findCommittedVersion([]byte(fmt.Sprint("k", 4*maxIndexedCount-1)))
+	require.True(t, isFound)
 }
 
 // BenchmarkLargestTransactions measures how long one run occupies the event loop. A lease lasts 400 ms.

@@ -21,6 +21,8 @@ type Write struct {
 	stored *storedVersion
 	// reads is nil unless a run of a transaction has missed a record.
 	reads *tableReads
+	// awaitsIndex is set if the last Evaluate has found the index of the log incomplete.
+	awaitsIndex bool
 }
 
 // storedVersion is what the tables of manifest hold for the key of a write.
@@ -98,8 +100,12 @@ func (m *Machine) Evaluate(write *Write, wait ExpiryWait, result *Result) Outcom
 	}
 }
 
-// findNewestVersion returns the state of write's key at the end of the log. It returns false if that needs the disk.
+// findNewestVersion returns the state of write's key at the end of the log. It returns false if that needs the disk, or a
+// later iteration of the event loop.
 func (m *Machine) findNewestVersion(write *Write) (table.Version, bool) {
+	if write.awaitsIndex = !m.ExtendKeyIndex(true); write.awaitsIndex {
+		return table.Version{}, false
+	}
 	if version, isFound := m.findLoggedVersion(write.Entry.Key); isFound {
 		return version, true
 	}
@@ -116,6 +122,10 @@ type LoadHandler interface{ HandleLoaded(err error) }
 func (m *Machine) LoadStoredValue(write *Write, handler LoadHandler) {
 	if write.reads != nil {
 		write.reads.load(m, handler.HandleLoaded)
+		return
+	}
+	if write.awaitsIndex {
+		m.env.AwaitIndexBudget(func() { handler.HandleLoaded(nil) })
 		return
 	}
 	stored := &storedVersion{manifest: m.log.GetManifest()}

@@ -77,31 +77,34 @@ func coverApprovedLoss(record *model.Record, horizon model.Deadline, entry *mode
 	return raiseHorizon(horizon, getLossHorizon(record, entry.Ballot))
 }
 
-// addEntries extends the index to manifest and all of entries.
-func (x *Index) addEntries(record *model.Record, manifest *model.Manifest, entries []model.Entry) {
+// Extend adds the receipts of the checkpoint and at most limit entries, and returns the count of both.
+func (x *Index) Extend(replica component.View, limit int) (addedCount int, isCurrent bool) {
+	record, manifest, entries := replica.GetRecord(), replica.GetManifest(), replica.GetEntriesThrough(replica.GetLastDecree())
 	if x.receipts == nil {
 		x.receipts, x.omittedThrough = make(map[model.WriteID]model.Receipt), make(map[uint64]uint64)
 		if stored := manifest.Receipts; stored != nil {
 			x.horizon = stored.Horizon
+			addedCount = len(stored.Receipts)
 			for _, receipt := range stored.Receipts {
 				x.addReceipt(receipt)
 			}
 		}
 	}
-	for ; x.count < len(entries); x.count++ {
+	for end := min(len(entries), x.count+limit); x.count < end; x.count, addedCount = x.count+1, addedCount+1 {
 		entry := &entries[x.count]
 		x.horizon = coverApprovedLoss(record, x.horizon, entry)
 		if entry.Write.Writer != 0 {
 			x.addReceipt(newReceipt(entry))
 		}
 	}
+	return addedCount, x.count >= len(entries)
 }
 
 // FindReceipt returns the receipt of the write id, if that has a decree. Otherwise its finding is not model.FindingNone. The
 // caller resets the index after each change of the log other than an append.
 func (x *Index) FindReceipt(replica component.View, id model.WriteID, retry *model.Retry) (model.Receipt, model.Finding) {
 	record, last := replica.GetRecord(), replica.GetLastDecree()
-	x.addEntries(record, replica.GetManifest(), replica.GetEntriesThrough(last))
+	x.Extend(replica, math.MaxInt32)
 	if receipt, found := x.receipts[id]; found {
 		return receipt, model.FindingNone
 	}

@@ -64,8 +64,17 @@ type startedRead struct {
 
 // startRead reads the committed state as of now, or as of the commit of its barrier.
 func (r *Replica) startRead(caller Caller, request *wire.Request) {
-	read := &startedRead{replica: r, caller: caller, ballot: r.grantBallot, barrier: r.findReadBarrier(request), manifest: r.log.manifest}
-	read.Request, read.Wait, read.IncludesUncommitted = *request, caller.expiryWait, read.barrier > r.committed
+	read := &startedRead{replica: r, caller: caller, ballot: r.grantBallot, manifest: r.log.manifest}
+	read.Request, read.Wait = *request, caller.expiryWait
+	needsBarrier := r.needsReadBarrier()
+	if request.Operation != wire.OperationScan && !r.machine.ExtendKeyIndex(needsBarrier) {
+		r.env.AwaitIndexBudget(read.restart)
+		return
+	}
+	if needsBarrier {
+		read.barrier = r.machine.FindLastWrite(request)
+	}
+	read.IncludesUncommitted = read.barrier > r.committed
 	r.machine.StartRead(&read.Read, read)
 }
 
@@ -75,22 +84,26 @@ func (read *startedRead) HandleResult(response wire.Response, err error) {
 
 func (read *startedRead) HandleUnsettledExpiry(expiresAt model.ClusterTime) {
 	r := read.replica
-	r.machine.AwaitExpiry(&read.caller.expiryWait, expiresAt, func() {
-		if r.grantBallot != read.ballot {
-			read.caller.expiryWait = kv.ExpiryWait{} // A server in between may have used a later time.
-		}
-		r.HandleRequest(read.caller, &read.Request)
-	}, func(refusal wire.Response) { r.env.Respond(read.caller, refusal) })
+	r.machine.AwaitExpiry(&read.caller.expiryWait, expiresAt, read.restart, func(refusal wire.Response) { r.env.Respond(read.caller, refusal) })
 }
 
-// findReadBarrier returns the last entry that a read without a lease must not precede. A lone reader that a remote mark has
-// proven may already show that entry, although no member of this write set is fenced. With a lease, only
-// writeQueue.expiryBarrier needs one.
-func (r *Replica) findReadBarrier(request *wire.Request) model.Decree {
-	if r.committed == r.log.getLast().Decree || (r.primary == nil || r.primary.writes.expiryBarrier <= r.committed) && r.env.HasLease() {
-		return 0
+// restart handles the request again after a wait.
+func (read *startedRead) restart() {
+	r := read.replica
+	if r.grantBallot != read.ballot {
+		read.caller.expiryWait = kv.ExpiryWait{} // A server in between may have used a later time.
 	}
-	return r.machine.FindLastWrite(request)
+	r.HandleRequest(read.caller, &read.Request)
+}
+
+// needsReadBarrier reports whether a read must not precede the last entry of its key, as holds without a lease. A lone reader that a
+// remote mark has proven may already show that entry, although no member of this write set is fenced. With a lease, only
+// writeQueue.expiryBarrier needs one.
+func (r *Replica) needsReadBarrier() bool {
+	if r.committed == r.log.getLast().Decree || (r.primary == nil || r.primary.writes.expiryBarrier <= r.committed) && r.env.HasLease() {
+		return false
+	}
+	return true
 }
 
 // finishRead answers a read that began under ballot, once no later primary can have served before it began.

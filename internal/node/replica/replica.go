@@ -58,6 +58,8 @@ type Replica struct {
 	damage    lostblocks.Tracker
 	receipts  receipts.Index
 
+	receiptProgress kv.IndexProgress
+
 	// replaced is nil unless the checkpoint has yet to be read back.
 	replaced   *replacedData
 	displaced  []displacedItem
@@ -89,7 +91,7 @@ func New(env *Environment, partition model.PartitionID) *Replica {
 // resetIndexes follows each change of the log other than an append or a commit.
 func (r *Replica) resetIndexes() {
 	r.machine.ResetIndex()
-	r.receipts = receipts.Index{}
+	r.receipts, r.receiptProgress = receipts.Index{}, kv.IndexProgress{}
 }
 
 // GetPartition returns the replica's partition.

@@ -123,7 +123,8 @@ func TestReadSeesNoUncommittedWrite(t *testing.T) {
 func TestScanThatBeganWithoutALeaseAwaitsItsBarrier(t *testing.T) {
 	r := newPrimary(t)
 	r.startRequest(wire.OperationSet)
-	barrier := r.findReadBarrier(r.newRequest(wire.OperationScan))
+	barrier := r.machine.FindLastWrite(r.newRequest(wire.OperationScan))
+	require.True(t, r.needsReadBarrier())
 	r.host.hasLease = true
 	r.finishRead(Caller{}, testBallot, barrier, wire.Response{}, nil)
 	require.Empty(t, r.host.responses)

@@ -70,3 +70,10 @@ func (r *Replica) resolveRetry(caller Caller, request *wire.Request) (finding mo
 	r.awaitCommit(pendingWrite{caller, receipt.Ballot, receipt.Decree, receipt.Existed, receipt.Previous})
 	return model.FindingNone, true
 }
+
+// extendReceiptIndex reports whether resolveRetry can take request without indexing a long log. Otherwise the caller continues with
+// AwaitIndexBudget.
+func (r *Replica) extendReceiptIndex(request *wire.Request) bool {
+	return request.Retry == nil || !r.isServing() ||
+		r.env.ExtendIndex(&r.receiptProgress, func(limit int) (int, bool) { return r.receipts.Extend(owner{r}, limit) })
+}

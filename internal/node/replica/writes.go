@@ -82,7 +82,10 @@ func (r *Replica) HandleRequest(caller Caller, request *wire.Request) {
 
 // RefuseNewWork answers a valid request with refusal, unless it is the retry of a write that has a decree.
 func (r *Replica) RefuseNewWork(caller Caller, request *wire.Request, refusal wire.Response) {
-	if finding, isAnswered := r.resolveRetry(caller, request); !isAnswered {
+	if !r.extendReceiptIndex(request) {
+		waiting := *request
+		r.env.AwaitIndexBudget(func() { r.RefuseNewWork(caller, &waiting, refusal) })
+	} else if finding, isAnswered := r.resolveRetry(caller, request); !isAnswered {
 		refusal.Finding = r.getFinalFinding(request.Retry, finding)
 		r.env.Respond(caller, refusal)
 	}
@@ -102,6 +105,11 @@ func (r *Replica) refuseWrite(write *waitingWrite, refusal wire.Response) {
 }
 
 func (r *Replica) startWrite(caller Caller, request *wire.Request) {
+	if !r.extendReceiptIndex(request) {
+		waiting := *request
+		r.env.AwaitIndexBudget(func() { r.HandleRequest(caller, &waiting) })
+		return
+	}
 	finding, isAnswered := r.resolveRetry(caller, request)
 	if isAnswered {
 		return
