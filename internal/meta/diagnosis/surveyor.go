@@ -282,6 +282,11 @@ func (s *Surveyor) surveyAndDescribe(partition *model.PartitionID, checked []mod
 				diagnosis.Partitions = append(diagnosis.Partitions, s.DescribeEvaluation(found))
 			}
 		}
+		brokenLinks := s.nodes.FindBrokenLinks()
+		for index := range diagnosis.Partitions {
+			described := &diagnosis.Partitions[index]
+			described.State = s.partitions.GetReportedState(described.ID, brokenLinks).String()
+		}
 		if err != nil {
 			done(diagnosis, err)
 		} else {

@@ -64,6 +64,8 @@ func (t *Tracker) HasReportedSilence(reporter, node model.NodeID) bool {
 	return t.detector.HasReportedSilence(reporter, node)
 }
 
+func (t *Tracker) FindBrokenLinks() detector.BrokenLinks { return t.detector.FindBrokenLinks() }
+
 // ListSplitAlarms reports the silent links for which the detector blames no node.
 func (t *Tracker) ListSplitAlarms() []string {
 	const maxListedLinkCount = 9

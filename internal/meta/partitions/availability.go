@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/meta/detector"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -84,26 +85,51 @@ func (t *Table) GetServerRun(partition model.PartitionID) model.RunID {
 	return 0
 }
 
-// GetPartitionState returns a partition's availability.
+// GetPartitionState returns a partition's availability according to the roles that its nodes hold.
 func (t *Table) GetPartitionState(partition model.PartitionID) wire.PartitionState {
-	record := t.GetRecord(partition)
-	switch server := t.GetReportedServer(partition); {
+	return t.GetReportedState(partition, nil)
+}
+
+// GetReportedState is GetPartitionState for operators. It does not count a backup whose link to the primary is in
+// brokenLinks, because only a write makes a primary drop a backup, and it never drops the last one.
+func (t *Table) GetReportedState(partition model.PartitionID, brokenLinks detector.BrokenLinks) wire.PartitionState {
+	record, server := t.GetRecord(partition), t.GetReportedServer(partition)
+	switch {
 	case server == nil:
 		return wire.StateDead
 	case server.Role == model.RoleReader:
 		return wire.StateReadOnly
 	}
-	memberCount := 0
+	memberCount, unreachedCount := 0, 0
 	for _, member := range record.WriteSet {
+		if brokenLinks.HasLink(server.Node, member.Node) {
+			unreachedCount++
+			continue
+		}
 		// A decommissioned node may be stopped at any time, so it does not count even while it serves.
 		if holder := record.FindCopy(member.Node); holder != nil && t.nodes.HoldsRole(holder) && !t.State.GetNode(holder.Node).Decommissioned {
 			memberCount++
 		}
 	}
-	if memberCount < model.ReplicaCount {
+	switch {
+	case unreachedCount > 0 && unreachedCount == len(record.WriteSet)-1:
+		return wire.StateReadOnly
+	case memberCount < model.ReplicaCount:
 		return wire.StateDegraded
 	}
 	return wire.StateHealthy
+}
+
+// CountReportedStates is GetStateCounts for GetReportedState. It visits the partitions only while a link is broken.
+func (t *Table) CountReportedStates() (counts [wire.StateHealthy + 1]int) {
+	brokenLinks := t.nodes.FindBrokenLinks()
+	if len(brokenLinks) == 0 {
+		return t.stateCounts
+	}
+	for partition := range model.PartitionID(t.GetCount()) {
+		counts[t.GetReportedState(partition, brokenLinks)]++
+	}
+	return counts
 }
 
 // CountState brings stateCounts up to date with partition. A scan of all partitions would take the leader's

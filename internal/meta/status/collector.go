@@ -110,9 +110,8 @@ func (c *Collector) GetStatusWithoutMembers() api.Status {
 	c.scheduler.DescribeRebuild(&status)
 	c.describeSpace(&status.Rebuild)
 	status.Rebuild.Waits = c.listWaits()
-	counts := &status.Partitions
-	counts.Healthy, counts.Degraded = c.partitions.GetStateCounts()[wire.StateHealthy], c.partitions.GetStateCounts()[wire.StateDegraded]
-	counts.ReadOnly = c.partitions.GetStateCounts()[wire.StateReadOnly]
+	counts, stateCounts := &status.Partitions, c.partitions.CountReportedStates()
+	counts.Healthy, counts.Degraded, counts.ReadOnly = stateCounts[wire.StateHealthy], stateCounts[wire.StateDegraded], stateCounts[wire.StateReadOnly]
 	counts.Dead = c.GetDefinition().Partitions - counts.Healthy - counts.Degraded - counts.ReadOnly
 	if c.Now() < c.partitions.GetAnyLostBlocksUntil() || slices.ContainsFunc(c.nodes.ListSessions(), func(session *liveness.Session) bool {
 		return session.MayBeAlive() && session.GetHeardAt() < c.partitions.GetAnyLostBlocksUntil()
@@ -126,10 +125,11 @@ func (c *Collector) GetStatusWithoutMembers() api.Status {
 // ListPartitions describes every partition.
 func (c *Collector) ListPartitions() api.PartitionList {
 	list := api.PartitionList{Partitions: make([]api.Partition, c.partitions.GetCount())}
+	brokenLinks := c.nodes.FindBrokenLinks()
 	for index := range list.Partitions {
 		id := model.PartitionID(index)
 		record, server := c.GetRecord(id), c.partitions.GetReportedServer(id)
-		partition := api.Partition{ID: id, State: c.partitions.GetPartitionState(id).String(), Replicas: []string{}}
+		partition := api.Partition{ID: id, State: c.partitions.GetReportedState(id, brokenLinks).String(), Replicas: []string{}}
 		partition.Damaged = c.partitions.MayHaveLostBlocks(id)
 		if server != nil {
 			name := c.GetNodeName(server.Node)
@@ -154,5 +154,5 @@ func (c *Collector) IsViewCurrent() bool { return c.nodes.IsViewCurrent() }
 func (c *Collector) GetFailureCounts() liveness.FailureCounts { return c.nodes.GetFailureCounts() }
 
 func (c *Collector) GetPartitionState(partition model.PartitionID) wire.PartitionState {
-	return c.partitions.GetPartitionState(partition)
+	return c.partitions.GetReportedState(partition, c.nodes.FindBrokenLinks())
 }
