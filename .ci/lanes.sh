@@ -1,8 +1,8 @@
 # shellcheck shell=bash
 # Defines the lanes. A lane is a function run_NAME_lane, which has core_count cores to itself.
 
-# A stage is a list of NAME:CORE_COUNT, and starts when the previous one has ended. The lanes share one disk, so those that
-# write much to it do not run beside those whose clusters need its syncs in time.
+# A stage is a list of NAME:CORE_COUNT, and starts when the previous one has ended. The lanes that compile and link
+# much do not run beside those whose clusters must answer in time.
 readonly stages=(
 	'mutants:16 simulations:12 static:4'
 	'race:20 tests:12'

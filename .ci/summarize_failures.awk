@@ -57,6 +57,7 @@ END {
 	for (failure = 1; failure <= failure_count; failure++) size_limit -= length(names[failure]) + 3
 	for (failure = 1; failure <= failure_count; failure++) {
 		message = failure in errors ? errors[failure] : outputs[failure]
+		sub(/^Should be (true|false) /, "", message)
 		print names[failure] ": " substr(message, 1, size_limit > 20 * failure_count ? size_limit / failure_count : 20)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
+	"github.com/pinecrest-freight/salvor/internal/tools/local"
 	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
@@ -42,17 +43,22 @@ func requireCleanedUp(t *testing.T, directory string) {
 	}
 }
 
+// baseDiskLatency is added to each disk operation of a small drill, so that its faults also strike during syncs.
+const baseDiskLatency = 2 * time.Millisecond
+
 func runSmallDrill(ctx context.Context, t *testing.T, scenario *Scenario, executable string, progress io.Writer) (*Report, error) {
 	scenario.Cluster.Nodes, scenario.Cluster.Racks, scenario.Cluster.Partitions = 5, 5, 40
 	scenario.Load.Rate, scenario.Load.KeyCount = 1000, 4000
+	scenario.Steps = slices.Insert(scenario.Steps, 0, step{Limit: &limitStep{Targets: targets{local.TargetAll}, DiskLatency: new(baseDiskLatency)}})
 	return runDrill(ctx, t, scenario, executable, progress)
 }
 
+// runDrill puts the cluster on tmpfs, so each process has only its simulated disk. The drills have about 130 processes, which would
+// saturate one real disk that serves under about 1,000 writes a second.
 func runDrill(ctx context.Context, t *testing.T, scenario *Scenario, executable string, progress io.Writer) (*Report, error) {
-	return runDrillIn(ctx, t, t.TempDir(), scenario, executable, progress)
-}
-
-func runDrillIn(ctx context.Context, t *testing.T, parent string, scenario *Scenario, executable string, progress io.Writer) (*Report, error) {
+	parent, err := os.MkdirTemp("/dev/shm", "salvor-test-")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(parent)) })
 	directory, linkDirectory := filepath.Join(parent, "cluster"), filepath.Join(parent, "logs")
 	require.NoError(t, os.Mkdir(linkDirectory, 0o700))
 	defer requireCleanedUp(t, directory)

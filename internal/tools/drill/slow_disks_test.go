@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,11 +24,7 @@ steps:
   - limit: {targets: [nodes]}
   - wait: healthy
 `)
-	// On tmpfs the simulated disk is the only one. The syncs of a real disk that other tests share would add an unknown latency.
-	directory, err := os.MkdirTemp("/dev/shm", "salvor-test-")
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
-	report, err := runDrillIn(t.Context(), t, directory, scenario, executable, t.Output())
+	report, err := runDrill(t.Context(), t, scenario, executable, t.Output())
 	require.NoError(t, err)
 	require.True(t, report.Passed, report.Failures)
 	const minGoodput = 20.0
