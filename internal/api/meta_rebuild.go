@@ -127,7 +127,7 @@ func (r *MetaRebuild) ExplainProblems() (clauses []string) {
 			clauses[0] += fmt.Sprintf(", where a rack counts as at most %d", r.RackCap)
 		}
 	case ProblemApprovedRebuild:
-		clauses = append(clauses, "the forced rebuild has missed an election of the metadata leader, and an approval since has reported that leader's writes as lost")
+		clauses = append(clauses, "the forced rebuild has missed a restore, or metadata leaders with higher ballots than its own, and an approval since has reported their writes as lost")
 	case ProblemUnprovableRebuild:
 		clauses = append(clauses, "the forced rebuild has kept one of several branches or followed cluster version 3, or its partitions lack two witnesses")
 	}

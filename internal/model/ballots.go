@@ -22,8 +22,16 @@ const (
 // GetNextBallotBase returns the base of the leadership with stamp, which follows the one with the base previous. Every
 // leadership adds a random gap, because a restored service cannot know that another branch continues from previous.
 func GetNextBallotBase(previous Ballot, stamp uint64) Ballot {
-	maxGap := max(1, (ballotSpace-min(previous, ballotSpace))/ballotGapDivisor)
-	return previous + BallotsPerLeadership + Ballot(stamp)%maxGap
+	return previous + BallotsPerLeadership + Ballot(stamp)%getMaxBallotGap(previous)
+}
+
+func getMaxBallotGap(previous Ballot) Ballot {
+	return max(1, (ballotSpace-min(previous, ballotSpace))/ballotGapDivisor)
+}
+
+// GetBallotBaseLimit returns an upper bound of the base after leadershipCount calls of GetNextBallotBase, from at most previous.
+func GetBallotBaseLimit(previous Ballot, leadershipCount int) Ballot {
+	return previous + Ballot(leadershipCount)*(BallotsPerLeadership+getMaxBallotGap(previous))
 }
 
 // GetLegacyBallotBase returns the ballot base of a term before LineageVersion.

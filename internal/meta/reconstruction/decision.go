@@ -117,6 +117,7 @@ func (e *evidence) forceRebuild(command *metastate.Command) (err error) {
 	if command.Start.Kind = model.LeadershipForcedRebuild; kept.getReportsFrom() != (model.Revision{}) {
 		command.Start.ReportsFrom = new(kept.getReportsFrom())
 	}
+	command.Start.HeardBallot = model.GetBallotBaseLimit(max(command.Start.HeardBallot, kept.lineage.Last.BallotBase), forcedLeadershipLead)
 	bases := slices.DeleteFunc(slices.Clone(states), func(state *metastate.State) bool { return !kept.opened.Contains(state.Applied) })
 	command.Rebuild, err = e.newForcedState(&kept, append(bases, &metastate.State{})[0], states)
 	return err
@@ -184,7 +185,7 @@ func (e *evidence) checkForce(result *api.MetaRebuild) error {
 	}
 	effect := "every partition then needs an approval"
 	if result.Problem == api.ProblemApprovedRebuild {
-		effect = "the partitions that await an approval then use only the returned copies whose record is older than that election. " +
+		effect = "the partitions that await an approval then use only the returned copies whose record is older than those leaders. " +
 			"The others go to quarantine at the approval, so run `salvor quarantine replay` afterwards"
 	} else if e.isRepetition() {
 		effect = "the partitions that await an approval then use the copies that have returned"

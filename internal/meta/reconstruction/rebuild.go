@@ -22,6 +22,9 @@ const (
 	// forcedEpochLead puts a forced rebuild above the upgrades and proven rebuilds that it has not heard. Its reports cover their
 	// branches, so their nodes must not halt it.
 	forcedEpochLead = 1024
+	// forcedLeadershipLead puts its ballots above those of that many unheard leaderships. Each record then omits their ballots, so a
+	// repetition can add them to the lineage after an approval.
+	forcedLeadershipLead = 1024
 )
 
 // ErrSuperseded ends a rebuild for whose epoch a node has accepted a higher one. The rebuild may be repeated.

@@ -107,14 +107,14 @@ func (r *repetition) proveLogBefore(rebuild model.Leadership) proof {
 	if !result.state.Contains(keptStart) || !result.state.Contains(*rebuild.ReportsFrom) || !hasSameNodeIDs(r.State.Definition, result.state.Definition) {
 		return proof{problem: api.ProblemUnprovableRebuild, unheard: result.unheard}
 	}
-	// An approval has reported the ballots outside the lineage, and may have issued lower ones since.
-	if len(r.pending) == len(r.State.Partitions) {
-		extended := result.state.Lineage
-		extended.OpenLastLeadership()
-		r.leaderships, index = append(listLeaderships(&extended), r.leaderships[index:]...), extended.GetLength()
-	} else if !r.State.Lineage.Contains(result.state.Applied) {
+	extended := result.state.Lineage
+	extended.OpenLastLeadership()
+	// continued is the kept leadership, as the log has it, and those that the forced rebuild has missed.
+	continued := listLeaderships(&extended)[new(extended.GetPrefix(keptStart)).GetLength()-1:]
+	if r.mayInsertLeaderships(continued[1:]) {
+		r.leaderships, index = slices.Concat(r.leaderships[:index-1], continued, r.leaderships[index:]), index-1+len(continued)
+	} else {
 		// The lineage lacks leaderships of the log, so only the reports of the forced rebuild excuse a disk that has followed them.
-		// A restore from an archive, which may change the key hash, starts one too.
 		result.problem = api.ProblemApprovedRebuild
 	}
 	if result.problem != "" {
@@ -143,6 +143,26 @@ func (r *repetition) proveLogBefore(rebuild model.Leadership) proof {
 		}
 	}
 	return result
+}
+
+// mayInsertLeaderships reports whether the lineage can take missed, which a forced rebuild has not heard. Invariant: each
+// partition that is not pending omits all their ballots. Its history then keeps lacking them, and its own ballots are higher.
+func (r *repetition) mayInsertLeaderships(missed []model.Leadership) bool {
+	if len(r.pending) == len(r.State.Partitions) || len(missed) == 0 {
+		return true
+	} else if slices.ContainsFunc(missed, func(leadership model.Leadership) bool { return leadership.Kind == model.LeadershipRestore }) {
+		return false // It may have changed the key hash, under which the approved partitions have taken writes.
+	}
+	ballots := new(model.NewLineage(missed)).ListBallotRanges()
+	for _, state := range r.provenStates {
+		for _, partition := range state.Partitions {
+			_, isPending := slices.BinarySearch(r.pending, partition.Record.Partition)
+			if !isPending && len(ballots.Subtract(partition.Record.OmittedBallots)) > 0 {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // listEarlierEpochs returns the epochs below that of the running service that have a snapshot, highest first.

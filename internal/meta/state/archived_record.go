@@ -37,6 +37,5 @@ func AdoptArchivedSeals(record, archived *model.Record) *model.Record {
 		}
 	}
 	next.DecreeLimit = max(record.DecreeLimit, max(archived.DecreeLimit, archived.LostThrough)+UnknownDecreeLead)
-	next.OmittedBallots = record.OmittedBallots.Subtract(model.BallotRanges{{First: record.Ballot + 1, Last: max(record.Ballot, archived.Ballot)}})
 	return &next
 }

@@ -15,8 +15,9 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// raiseBallots holds elections until the ballot base is above that of any few leaderships of another branch.
+// raiseBallots holds elections until the ballot base is above that of any few leaderships or forced rebuilds of another branch.
 func (s *scenario) raiseBallots() {
+	s.SkipBallots(1 << 49)
 	for minBase := s.GetState().Lineage.Last.BallotBase + 1<<39; s.GetState().Lineage.Last.BallotBase < minBase; s.Run(quietPeriod) {
 		s.ElectLeader()
 	}

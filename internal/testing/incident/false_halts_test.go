@@ -94,11 +94,14 @@ func TestRefusedRebuildLeavesNoFence(t *testing.T) {
 }
 
 func TestNodeOfAMissedLeadershipDoesNotHaltARepeatedRebuild(t *testing.T) {
-	runScript(t, sim.Options{Nodes: 9, Partitions: 6, Configure: disableMarks}, func(s *scenario) {
+	variants := map[string]bool{"one election": false, "higher ballots": true}
+	runVariants(t, sim.Options{Nodes: 9, Partitions: 6, Configure: disableMarks}, variants, func(s *scenario, hasHigherBallots bool) {
 		early, last := s.Nodes[:3], s.Nodes[8]
 		s.waitForIdleDisks()
 		s.killNodes(early...)
-		s.ElectLeader()
+		if s.ElectLeader(); hasHigherBallots {
+			s.raiseBallots()
+		}
 		s.Run(2 * time.Second)
 		s.forceRebuildWithout(s.Nodes[3:]...)
 		s.approveLoss(0, s.diagnosePartition(0).Loss)
@@ -106,7 +109,11 @@ func TestNodeOfAMissedLeadershipDoesNotHaltARepeatedRebuild(t *testing.T) {
 		_, err := s.RunMetaRebuild(api.MetaRebuildRequest{})
 		last.Start()
 		s.requireNever(3*time.Second, "a halt", s.IsHalted)
-		require.ErrorContains(s.t, err, "has missed an election")
+		if hasHigherBallots {
+			require.ErrorContains(s.t, err, "leaders with higher ballots")
+		} else {
+			require.NoError(s.t, err)
+		}
 	})
 }
 

@@ -54,18 +54,3 @@ func TestCorruptInodeOfALogFile(t *testing.T) {
 		s.waitUntilHealthy()
 	})
 }
-
-func TestRepeatedForcedRebuildUsesTheCopiesOfAMissedLeaderAfterAnApproval(t *testing.T) {
-	runScript(t, sim.Options{Nodes: 3, Partitions: 2, Configure: disableMarks}, func(s *scenario) {
-		s.dropReplica(s.c)
-		s.ElectLeader()
-		s.stopNodes(s.a, s.b)
-		s.startNodes(s.a, s.b)
-		write := s.putKey(s.newKey(1))
-		s.forceRebuildWithout(s.a, s.b)
-		s.approveLoss(0, s.diagnosePartition(0).Loss)
-		s.startNodes(s.a, s.b)
-		s.rebuildMetadata()
-		knownbug.ExpectSymptom(s.t, 3104, s.diagnosePartition(1).Loss.FirstDecree <= write.Response.Decree, "the report includes a write that two returned copies have")
-	})
-}

@@ -136,6 +136,21 @@ func (c *Cluster) SetLeaderEventLoop(runEvent func(event func())) { c.meta.leade
 // SkipTerms raises the term of the next leader by termCount, as failed elections do.
 func (c *Cluster) SkipTerms(termCount uint64) { c.meta.term += termCount }
 
+// SkipBallots raises the ballot base by at least ballotCount, as thousands of elections do, and leaves a new leader.
+func (c *Cluster) SkipBallots(ballotCount model.Ballot) {
+	c.DeposeLeader(0)
+	c.HoldCommits(true)
+	c.ElectLeader()
+	c.RunUntil(operatorTimeout, func() bool { return c.CountProposals() > 0 })
+	var first metastate.Command
+	c.checkError(first.Decode(c.meta.leader.proposals[0]))
+	first.Start.HeardBallot = c.GetState().Lineage.Last.BallotBase + ballotCount
+	c.meta.leader.proposals[0] = first.Encode()
+	c.CommitProposal()
+	c.ElectLeader() // The first leader ends before it applies the changed entry.
+	c.HoldCommits(false)
+}
+
 // SetMemberFile replaces the cluster file that later leaders start with.
 func (c *Cluster) SetMemberFile(file *config.Cluster) { c.meta.file = file }
 

@@ -108,8 +108,8 @@
   test: TestDryRunDoesNotCountOnANodeThatCannotSyncTheEpoch
 - name: approved_rebuild_keeps_its_reports
   file: meta/reconstruction/repeated.go
-  text: '!r.State.Lineage.Contains(result.state.Applied)'
-  replacement: 'false'
+  text: 'result.problem = api.ProblemApprovedRebuild'
+  replacement: '_ = result'
   package: testing/incident
   test: TestNodeOfAMissedLeadershipDoesNotHaltARepeatedRebuild
 - name: repetition_restores_the_definition
