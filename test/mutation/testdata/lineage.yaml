@@ -1,7 +1,7 @@
 - name: lineage_ballot_gap_is_random
   file: model/ballots.go
-  text: 'Ballot(stamp)%maxGap'
-  replacement: 'min(0, maxGap)'
+  text: 'Ballot(stamp)%getMaxBallotGap(previous)'
+  replacement: '0'
   package: testing/incident
   test: TestKeyLookupMatchesWritesOfAnotherRestore
 - name: lineage_saved_report_ends_at_a_later_rebuild
