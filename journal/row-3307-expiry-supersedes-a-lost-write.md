@@ -1,13 +1,26 @@
-# Row 3307: a later expiry or increment supersedes a lost assignment (open)
+# Row 3307: a later expiry or increment superseded a lost assignment
 
 **Found by** an independent test of the replay, on real processes.
 
-**Symptom.** `SET k new` is lost, and the application renews the expiry of `k`. The replay reports `changed_since` and exits with 0, `k` keeps its old value, and a purge deletes the write. An increment or an `APPEND` does the same.
+**Symptom.** `SET k new` was lost, and the application renewed the expiry of `k`. The replay reported `changed_since` and exited with 0, `k` kept its old value, and a purge deleted the write. An increment or an `APPEND` did the same.
 
-**Cause.** Those commands store the string again under a new decree. Nothing shows that its content is from before the loss, as the incarnation does for a collection.
+**Cause.** Those commands store the value again under a new decree, and the replay saw only that decree. A review of every write command found the same in `SETRANGE`, the increments of fields and scores, `ZADD` with `GT` or `LT`,
+a `...STORE` into one of its sources and the rotation of a list of one item. It also held for expiries: any later write, even an `RPUSH`, made a lost `PERSIST` `changed_since`, and the key then expired.
+After two approvals, a lost `EXPIRE` of the old value superseded the `SET` that the first had lost.
 
-**No fix was tried.** The replay cannot tell: the old value is gone, and calling every changed key `undecidable` would make each ordinary replay need a review. Two designs remain. Each string record could carry the decree of its last
-assignment, which is a new table format. Or the first such command on a key that is older than an approval could add a marker record, which makes the lost write `undecidable`. That turns plain expiries into transactions,
-and the markers of new counters need a bound.
+**Invariant.** Only an assignment supersedes a lost one, and a value and an expiry are assigned separately.
 
-**Test.** `TestLostAssignmentOfAStringWhoseExpiryIsRenewed`, as an expected failure.
+**Fix.** From a partition's first approval on, a record stores the decrees of the assignments that its write has kept (`model.Inheritance`). A string with only a new expiry counts as unchanged, and keeps that expiry, so sliding
+expiries need no review. A lost expiry that nothing has replaced is applied unless it has passed. Every other such case is `undecidable`, with its reason. The approval of a contradiction now changes the loss mark too.
+
+| Option | Verdict |
+| --- | --- |
+| The decrees in the record | Chosen. They need no read, and go with the record |
+| A marker record beside the key | Not built. A blind `SET` cannot remove it, so each increment would write two records, and the markers of deleted counters would stay |
+| The decrees in every partition, also without an approval | Not built. Every plain `EXPIRE` would become a transaction entry. It would decide the writes that precede the approval of a contradiction, whose strings and numbers are `undecidable` instead |
+
+**Limits.** A write before cluster version 5 counts as an assignment. So does, for the expiry alone, a write between a contradiction's loss and its approval.
+
+**Tests.** `TestOnlyAnAssignmentSupersedesALostWrite`, and `TestReplayWithoutAReviewLeavesTheStateOfAHistoryWithoutALoss`, which passed 40,000 random cases. The mutants are in `replay_inheritance.yaml`.
+
+**Cost.** A new format of operations and table records in cluster version 5. After an approval, such a record takes 2 to 20 more bytes, and a plain `EXPIRE` copies its value once more. More lost writes of counters need a review.

@@ -37,6 +37,9 @@ type QuarantinedWrite struct {
 	// TableDecree is the decree of a key from a checkpoint, if its table stores one.
 	TableDecree model.Decree      `json:"table_decree,omitempty"`
 	ExpiresAt   model.ClusterTime `json:"expires_at_ms,omitempty"`
+	// ValueBelow is nonzero if the write has kept or extended a value, and no write from that decree on is known to have
+	// assigned it. Only the writes that follow an approval have it.
+	ValueBelow model.Decree `json:"value_below,omitempty"`
 	// Type and Length describe a collection. Its elements have its Incarnation; those with another are obsolete.
 	Type        string       `json:"type,omitempty"`
 	Length      int64        `json:"length,omitempty"`
@@ -71,7 +74,7 @@ func (w *QuarantinedWrite) IsOwnedRecord() bool {
 // DescribeWrite converts a client's write, or a record of a checkpoint. damaged lists, in order, the decrees whose values are lost.
 func DescribeWrite(entry *model.Entry, damaged []model.Decree) (write QuarantinedWrite, err error) {
 	write = QuarantinedWrite{Operation: OperationSet, Key: entry.Key, Value: entry.Value}
-	if entry.Kind == model.EntryTransaction && entry.Ballot != 0 {
+	if entry.Kind == model.EntryTransaction && entry.Ballot != 0 && !entry.IsPlainWrite() {
 		write, err = describeTransaction(entry)
 	} else {
 		for _, operation := range entry.Operations() {
@@ -90,6 +93,11 @@ func DescribeWrite(entry *model.Entry, damaged []model.Decree) (write Quarantine
 
 func describeOperation(operation model.Operation) QuarantinedWrite {
 	write := QuarantinedWrite{Operation: OperationSet, Key: operation.Key, Value: operation.Value, ExpiresAt: operation.ExpiresAt}
+	if assignment := operation.Inheritance.Value; assignment.HasFlag(model.AssignmentIsBound) {
+		write.ValueBelow = 1
+	} else if assignment != 0 {
+		write.ValueBelow = assignment.GetDecree() + 1
+	}
 	switch owner, incarnation, name, isOwned := model.ParseElementKey(operation.Key); {
 	case operation.Type.IsCollection():
 		header, _ := model.DecodeCollectionHeader(operation.Value) // A replay lists a collection without an incarnation.

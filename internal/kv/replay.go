@@ -50,7 +50,12 @@ func (r *replayRecords) putRecord(operation model.Operation) {
 type replayedKey struct {
 	name []byte
 	table.Version
+	// isUnchanged is also set for a string of which later writes have changed only the expiry.
 	isUnchanged bool
+	// hasLaterExpiry is set if a later write has assigned the expiry.
+	hasLaterExpiry bool
+	// lostExpiry is the expiry that the lost transaction has left, or 0.
+	lostExpiry model.ClusterTime
 	// isSkipped is set once an assignment of the whole key has been omitted.
 	isSkipped bool
 	// isWritten is set once a command on the key has been selected.
@@ -130,7 +135,8 @@ func (r *replayRun) applyTransaction(scopeKey []byte) model.ReplayResult {
 		if r.keysByName[string(name)] == nil {
 			key := &replayedKey{name: name, Version: r.source.findKeyVersion(name)}
 			origin, isEarlier := r.findOrigin(name, key.Decree)
-			key.isUnchanged = isEarlier && (origin == nil || origin[0] == 1)
+			key.isUnchanged = isUnchangedOrigin(origin, isEarlier) || r.hasUnchangedString(key)
+			key.hasLaterExpiry = r.hasLaterExpiry(key)
 			r.keys, r.keysByName[string(name)] = append(r.keys, key), key
 			record := r.findRecord(name, recordLost, r.Decree)
 			isRepeated = record.Exists || isRepeated
@@ -150,6 +156,7 @@ func (r *replayRun) applyTransaction(scopeKey []byte) model.ReplayResult {
 	} else if isRepeated {
 		return model.ReplayRepeated
 	}
+	r.parseLostExpiries()
 	commands, result := r.selectCommands()
 	// A resend repeats one transaction, and the records of a copy may have the effects of several.
 	isRefusedCopy := r.IsCopy && result > model.ReplayWithheld && result != model.ReplayExpiredID
@@ -171,7 +178,7 @@ func (r *replayRun) applyTransaction(scopeKey []byte) model.ReplayResult {
 	} else if r.hasExpiredInput(commands, replies) {
 		return model.ReplayReplacedKey
 	}
-	return result
+	return max(result, r.restoreLaterExpiries())
 }
 
 // hasExpiredInput reports whether a write has found no key where its first run found one.
@@ -229,6 +236,11 @@ func (r *replayRun) findOrigin(key []byte, decree model.Decree) (origin []uint64
 	return nil, false
 }
 
+// isUnchangedOrigin takes the results of findOrigin, and reports whether that write includes no later one.
+func isUnchangedOrigin(origin []uint64, isEarlier bool) bool {
+	return isEarlier && (origin == nil || origin[0] == 1)
+}
+
 // repeatsEarlierWrite reports whether the write of key at decree is the replay or the resend of a transaction below lostDecree.
 func (r *replayRun) repeatsEarlierWrite(key *replayedKey, decree, lostDecree model.Decree) bool {
 	return slices.ContainsFunc(r.keys, func(owner *replayedKey) bool {
@@ -268,12 +280,8 @@ func (r *replayRun) hasReplayedIncrement(key *replayedKey, name []byte) bool {
 // noteLaterWrites adds the writes for which the assignment change is omitted to r.laterWrites.
 func (r *replayRun) noteLaterWrites(change *command.Change) {
 	key := r.keysByName[string(change.Words[1])]
-	writes := model.LaterWrites{First: cmp.Or(model.GetIncarnation(key.Type, key.Value), key.Decree), Last: key.Decree, LostDecree: r.Decree}
-	if change.ElementName != nil {
-		writes.First = r.findElement(key, change.ElementName).Decree
-		writes.Last = writes.First
-	}
-	r.laterWrites = append(r.laterWrites, writes)
+	written := r.findTarget(key, change)
+	r.laterWrites = append(r.laterWrites, model.LaterWrites{First: written.GetAssignments().Value.GetDecree(), Last: written.Decree, LostDecree: r.Decree})
 }
 
 func (r *replayRun) findElement(key *replayedKey, name []byte) table.Version {
@@ -348,18 +356,25 @@ func (r *replayRun) selectCommands() (commands [][][]byte, result model.ReplayRe
 // checkChange returns model.ReplayApplied, model.ReplayOverwritten or a refusal.
 func (r *replayRun) checkChange(change *command.Change, isCounter bool) model.ReplayResult {
 	key := r.keysByName[string(change.Words[1])]
+	if change.Effect == command.EffectExpiry {
+		return r.checkExpiry(key)
+	}
 	isChanged, isUncertain := r.findLaterWrite(key, change, isCounter)
-	isWholeKey := change.Effect == command.EffectExpiry || change.Effect == command.EffectAssignment && change.ElementName == nil
+	isWholeKey := change.Effect == command.EffectAssignment && change.ElementName == nil
 	key.hasCounter = key.hasCounter || isCounter
 	switch {
 	case isCounter && isChanged:
 		return model.ReplayChangedCounter
 	case isUncertain && change.Effect == command.EffectAssignment:
 		return model.ReplayUnknownDelete
-	case isWholeKey && isChanged && change.Effect == command.EffectAssignment && (key.isWritten || r.hasOlderContent(key)):
+	case isWholeKey && isChanged && (key.isWritten || r.hasOlderContent(key)):
 		return model.ReplayNotSuperseded
+	case isChanged && change.Effect == command.EffectAssignment && r.hasInheritedValue(key, change):
+		return model.ReplayInheritedValue
+	case isWholeKey && isChanged && (key.Exists || !change.IsRemoval()) && r.lacksLostExpiry(key):
+		return model.ReplayInheritedExpiry
 	case isWholeKey && isChanged:
-		key.isSkipped = key.isSkipped || change.Effect == command.EffectAssignment
+		key.isSkipped = true
 		return model.ReplayOverwritten
 	case key.isSkipped || !key.isUnchanged && !key.Exists:
 		return model.ReplayReplacedKey

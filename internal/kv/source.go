@@ -41,7 +41,7 @@ func (s *source) FindRecord(key []byte) transaction.Record {
 	version := s.findKeyVersion(key)
 	return transaction.Record{
 		Type: version.Type, Value: version.Value, ExpiresAt: version.ExpiresAt, Decree: version.Decree,
-		IsRemoved: !version.Exists && version.Decree != 0 && !version.IsDecreeBound,
+		IsRemoved: !version.Exists && version.Decree != 0 && !version.IsDecreeBound, Inheritance: s.machine.getInheritance(&version),
 	}
 }
 
@@ -69,6 +69,11 @@ func (s *source) hasStoredElements(collection transaction.Collection) bool {
 func (s *source) FindElement(collection transaction.Collection, name []byte) (value []byte, isFound bool) {
 	version := s.findElementVersion(collection, name)
 	return version.Value, version.Exists
+}
+
+func (s *source) FindElementAssignment(collection transaction.Collection, name []byte) model.Assignment {
+	version := s.findElementVersion(collection, name)
+	return s.machine.getInheritance(&version).Value
 }
 
 func (s *source) findElementVersion(collection transaction.Collection, name []byte) (version table.Version) {

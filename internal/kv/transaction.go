@@ -194,12 +194,12 @@ func (r *runner) finishTransaction(write *Write, result *Result) Outcome {
 const maxReplySize = model.MaxTransactionReadSize * 3 / 2
 
 // setHeaderExpiry turns entry, the plain set of a collection's header, into the transaction that has the same effect.
-func setHeaderExpiry(entry *model.Entry, valueType model.ValueType) {
+func setHeaderExpiry(entry *model.Entry, valueType model.ValueType, inheritance model.Inheritance) {
 	arguments := [][]byte{[]byte("PERSIST"), entry.Key}
 	if entry.ExpiresAt != 0 {
 		arguments = [][]byte{[]byte("PEXPIREAT"), entry.Key, strconv.AppendInt(nil, int64(entry.ExpiresAt), 10)}
 	}
-	operation := model.Operation{Key: entry.Key, Value: entry.Value, ExpiresAt: entry.ExpiresAt, Type: valueType}
+	operation := model.Operation{Key: entry.Key, Value: entry.Value, ExpiresAt: entry.ExpiresAt, Type: valueType, Inheritance: inheritance}
 	request := model.Append(nil, &model.Transaction{Commands: [][][]byte{arguments}})
 	entry.Kind, entry.Key, entry.Value, entry.ExpiresAt = model.EntryTransaction, model.AppendSized(nil, entry.Key), operation.Append(model.AppendSized(nil, request), nil), 0
 }

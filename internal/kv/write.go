@@ -160,9 +160,8 @@ func (m *Machine) decideWrite(write *Write, options *wire.Options, current *tabl
 	}
 	if m.needsConfirmation(write.operation, options, current) {
 		write.Entry = model.Entry{Kind: model.EntrySet, Key: write.Entry.Key, Value: current.Value}
-		if result.StoredSize, result.AddedSize = len(current.Value), len(current.Value); current.Type.IsCollection() {
-			setHeaderExpiry(&write.Entry, current.Type)
-		}
+		result.StoredSize, result.AddedSize = len(current.Value), len(current.Value)
+		m.finishRewrite(&write.Entry, current)
 		return OutcomeConfirmation
 	}
 	if response.Verdict != wire.VerdictHolds {
@@ -178,14 +177,39 @@ func (m *Machine) decideWrite(write *Write, options *wire.Options, current *tabl
 		return OutcomeDelete
 	case write.operation == wire.OperationExpire:
 		entry.Value, entry.ExpiresAt, result.AddedSize = current.Value, expiresAt, result.AddedSize+len(current.Value)
-		if current.Type.IsCollection() {
-			setHeaderExpiry(entry, current.Type)
-		}
+		m.finishRewrite(entry, current)
 		return OutcomeRewrite
 	default:
-		entry.ExpiresAt = expiresAt
+		if entry.ExpiresAt = expiresAt; options.ExpiryKind == wire.ExpiryKeep {
+			setInheritance(entry, model.Inheritance{Expiry: m.getInheritance(current).Expiry})
+		}
 		return OutcomeSet
 	}
+}
+
+// getInheritance returns what a write stores that keeps the value and the expiry of current.
+func (m *Machine) getInheritance(current *table.Version) model.Inheritance {
+	if m.log.GetLossMark() == 0 || !m.log.HasVersion(model.InheritanceVersion) {
+		return model.Inheritance{}
+	}
+	return current.GetAssignments()
+}
+
+// finishRewrite completes entry, which is a plain set of the value of current with another expiry.
+func (m *Machine) finishRewrite(entry *model.Entry, current *table.Version) {
+	if inheritance := (model.Inheritance{Value: m.getInheritance(current).Value}); current.Type.IsCollection() {
+		setHeaderExpiry(entry, current.Type, inheritance)
+	} else {
+		setInheritance(entry, inheritance)
+	}
+}
+
+// setInheritance adds inheritance to entry, which is the plain set of a string. Only the operation of a transaction can hold one.
+func setInheritance(entry *model.Entry, inheritance model.Inheritance) {
+	operation := entry.GetOperation(0)
+	operation.Inheritance = inheritance
+	converted := model.NewOperationEntry(operation)
+	entry.Kind, entry.Key, entry.Value, entry.ExpiresAt = converted.Kind, converted.Key, converted.Value, converted.ExpiresAt
 }
 
 // needsConfirmation reports whether a PERSIST may find no expiry only because a write is lost, which a replay must not apply over it.

@@ -17,12 +17,14 @@ import (
 //	+----------+-----+--------+---+-------+     +----------+-----+--------+------------+--------+
 //
 // The second form has a value that is a part of the encoded Transaction. The operations on elements follow that on their header.
+// With InheritanceFlag in the Type, the two numbers of an Inheritance follow the expiry.
 
 // Operation is the new state of one table key. With TypeNone it is a delete.
 type Operation struct {
-	Key, Value []byte
-	ExpiresAt  ClusterTime
-	Type       ValueType
+	Key, Value  []byte
+	ExpiresAt   ClusterTime
+	Type        ValueType
+	Inheritance Inheritance
 }
 
 var errInvalidOperations = errors.New("its keys or operations are truncated, or have an unknown type")
@@ -50,7 +52,7 @@ func FindOffset(whole, part []byte) (offset int, isFound bool) {
 
 // Append appends the encoding of o to buffer, for an entry with the encoded transaction request.
 func (o *Operation) Append(buffer, request []byte) []byte {
-	buffer = binary.AppendUvarint(AppendSized(append(buffer, byte(o.Type)), o.Key), uint64(o.ExpiresAt))
+	buffer = o.Inheritance.append(binary.AppendUvarint(AppendSized(append(buffer, o.Inheritance.encodeType(o.Type)), o.Key), uint64(o.ExpiresAt)))
 	if offset, isShared := FindOffset(request, o.Value); isShared {
 		return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(offset)+1), uint64(len(o.Value)))
 	}
@@ -67,12 +69,15 @@ func cutNumber(input []byte) (number uint64, rest []byte) {
 }
 
 func cutOperation(input, request []byte) (operation Operation, rest []byte, isValid bool) {
-	if len(input) == 0 || ValueType(input[0]) > TypeOutcome {
+	if len(input) == 0 || ValueType(input[0]&^InheritanceFlag) > TypeOutcome {
 		return Operation{}, nil, false
 	}
-	operation.Type = ValueType(input[0])
+	operation.Type = ValueType(input[0] &^ InheritanceFlag)
 	operation.Key, rest, _ = cutSized(input[1:])
 	expiresAt, rest := cutNumber(rest)
+	if input[0]&InheritanceFlag != 0 {
+		operation.Inheritance, rest = CutInheritance(rest)
+	}
 	start, rest := cutNumber(rest)
 	if operation.ExpiresAt = ClusterTime(expiresAt); start == 0 {
 		operation.Value, rest, isValid = cutSized(rest)
@@ -106,7 +111,7 @@ func IterateOperations(records []byte) iter.Seq2[Operation, error] {
 func (e *Entry) GetOperation(offset int) Operation {
 	switch e.Kind {
 	case EntrySet:
-		return Operation{e.Key, e.Value, e.ExpiresAt, TypeString}
+		return Operation{Key: e.Key, Value: e.Value, ExpiresAt: e.ExpiresAt, Type: TypeString}
 	case EntryDelete:
 		return Operation{Key: e.Key}
 	default:
@@ -155,13 +160,22 @@ func (e *Entry) DecodeTransaction() (*Transaction, error) {
 	return transaction, nil
 }
 
+// IsPlainWrite reports whether the entry is a set or a delete, or a set that NewOperationEntry has made a transaction.
+func (e *Entry) IsPlainWrite() bool {
+	if e.Kind != EntryTransaction {
+		return e.IsWrite()
+	}
+	request, _, isValid := cutSized(e.Value)
+	return isValid && len(request) == 0 && e.GetOperation(1).Type == TypeString
+}
+
 // NewOperationEntry returns an entry without a position whose only effect is operation. It is a plain set or delete if that can
 // express it, and otherwise has a copy of the operation's bytes.
 func NewOperationEntry(operation Operation) Entry {
-	switch operation.Type {
-	case TypeNone:
+	switch {
+	case operation.Type == TypeNone:
 		return Entry{Kind: EntryDelete, Key: operation.Key}
-	case TypeString:
+	case operation.Type == TypeString && operation.Inheritance == Inheritance{}:
 		return Entry{Kind: EntrySet, Key: operation.Key, Value: operation.Value, ExpiresAt: operation.ExpiresAt}
 	default:
 		return Entry{Kind: EntryTransaction, Key: AppendSized(nil, GetOwner(operation.Key)), Value: operation.Append(AppendSized(nil, nil), nil)}

@@ -38,6 +38,8 @@ type Replay struct {
 	ResultHash uint64
 	// NeedsEvidence makes the reply to a query a ReplayEvidence.
 	NeedsEvidence bool
+	// ContinuedThrough is the last decree before the approval of a contradiction, or 0. The writes through it may lack their Inheritance.
+	ContinuedThrough Decree
 }
 
 // ReplayEvidence has the decrees on which the primary bases its decision of a Replay and of those that follow it.
@@ -90,27 +92,31 @@ const (
 	ReplayFollowsEntry
 	ReplayNotSuperseded
 	ReplayPartlyRepeated
+	ReplayInheritedValue
+	ReplayInheritedExpiry
 )
 
 var replayReasons = [...]string{
-	ReplayMerged:         "later writes have overwritten some of its assignments, which were omitted",
-	ReplayRepeated:       "an earlier replay has applied it",
-	ReplayResent:         "the application has sent it again under its idempotency ID",
-	ReplayOverwritten:    "later writes have overwritten all of its assignments",
-	ReplayWithheld:       "it can be applied only to unchanged keys",
-	ReplayChangedInput:   "its effect depends on a key that has changed since",
-	ReplayMissingInput:   "its effect depends on an earlier lost write that was not replayed",
-	ReplayReplacedKey:    "one of its keys has been deleted, replaced or has expired",
-	ReplayUnknownDelete:  "the tables no longer show whether one of its keys or elements was deleted since",
-	ReplayChangedCounter: "a checkpoint has only the value of a counter that has changed since, and not the lost increments",
-	ReplayCopiedCounter:  "an earlier replay has copied a counter from a checkpoint, which may include the increment",
-	ReplayRemovedElement: "lost writes have removed or replaced elements, and the checkpoint does not show which commands",
-	ReplayExpiredID:      "its keys have changed, and the idempotency ID of a resend may have expired",
-	ReplayReusedID:       "other commands have used its idempotency ID since",
-	ReplayFailedCommand:  "one of its commands fails on the present value of its key",
-	ReplayFollowsEntry:   "an earlier replay has applied log entries, and the checkpoint does not show whether later lost writes undid them",
-	ReplayNotSuperseded:  "a lost write replaces or removes a key that has changed since, and that may still hold older content",
-	ReplayPartlyRepeated: "an earlier replay from a checkpoint has applied only some of its keys",
+	ReplayMerged:          "later writes have overwritten some of its assignments, which were omitted",
+	ReplayRepeated:        "an earlier replay has applied it",
+	ReplayResent:          "the application has sent it again under its idempotency ID",
+	ReplayOverwritten:     "later writes have overwritten all of its assignments",
+	ReplayWithheld:        "it can be applied only to unchanged keys",
+	ReplayChangedInput:    "its effect depends on a key that has changed since",
+	ReplayMissingInput:    "its effect depends on an earlier lost write that was not replayed",
+	ReplayReplacedKey:     "one of its keys has been deleted, replaced or has expired",
+	ReplayUnknownDelete:   "the tables no longer show whether one of its keys or elements was deleted since",
+	ReplayChangedCounter:  "a checkpoint has only the value of a counter that has changed since, and not the lost increments",
+	ReplayCopiedCounter:   "an earlier replay has copied a counter from a checkpoint, which may include the increment",
+	ReplayRemovedElement:  "lost writes have removed or replaced elements, and the checkpoint does not show which commands",
+	ReplayExpiredID:       "its keys have changed, and the idempotency ID of a resend may have expired",
+	ReplayReusedID:        "other commands have used its idempotency ID since",
+	ReplayFailedCommand:   "one of its commands fails on the present value of its key",
+	ReplayFollowsEntry:    "an earlier replay has applied log entries, and the checkpoint does not show whether later lost writes undid them",
+	ReplayNotSuperseded:   "a lost write replaces or removes a key that has changed since, and that may still hold older content",
+	ReplayPartlyRepeated:  "an earlier replay from a checkpoint has applied only some of its keys",
+	ReplayInheritedValue:  "a later write, such as an increment or an append, may have built on the value from before the loss, which the lost write replaces",
+	ReplayInheritedExpiry: "later writes have kept the expiry from before the loss, which the lost write replaces",
 }
 
 // String returns the reason for the result. That of ReplayApplied is empty.

@@ -83,8 +83,8 @@ func (z LaterWrites) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Replay) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, uint64(z.Decree))
 	o = msgp.AppendUint64(o, uint64(z.Branch))
 	o = msgp.AppendUint64(o, uint64(z.Since))
@@ -114,6 +114,7 @@ func (z *Replay) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.ResultHash)
 	o = msgp.AppendBool(o, z.NeedsEvidence)
+	o = msgp.AppendUint64(o, uint64(z.ContinuedThrough))
 	return
 }
 
@@ -315,6 +316,18 @@ func (z *Replay) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0011 uint64
+			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ContinuedThrough")
+				return
+			}
+			z.ContinuedThrough = Decree(zb0011)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -337,7 +350,7 @@ func (z *Replay) Msgsize() (s int) {
 	for za0003 := range z.Following {
 		s += 1 + msgp.BytesPrefixSize + len(z.Following[za0003].Key) + msgp.BytesPrefixSize + len(z.Following[za0003].Transaction)
 	}
-	s += msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/pinecrest-freight/salvor/client"
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
@@ -69,5 +68,5 @@ func TestLostAssignmentOfAStringWhoseExpiryIsRenewed(t *testing.T) {
 	s.runTransaction("k", "SET @s new")
 	s.approveLoss()
 	s.runTransaction("k", "EXPIRE @s 9000")
-	knownbug.ExpectSymptom(t, 3307, s.runReplay()["k"]+s.runTransaction("k", "GET @s") == "changed_since old", "the expiry counts as a later write")
+	require.Equal(t, "applied new", s.runReplay()["k"]+s.runTransaction("k", "GET @s"))
 }

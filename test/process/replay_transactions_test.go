@@ -216,14 +216,15 @@ var replayCases = map[string]replayCase{
 	},
 	"expiry removed while absent": {
 		kept: []string{"SET @a x; SET @b x; RPUSH @l a"}, lost: []string{"EXPIRE @a 9000; EXPIRE @b 9000; EXPIRE @l 9000"},
-		later: []string{"PERSIST @a; GETEX @b PERSIST; PERSIST @l"}, query: "TTL @a; TTL @b; TTL @l", fromLog: "changed_since => -1 -1 -1",
+		later: []string{"PERSIST @a; GETEX @b PERSIST; PERSIST @l"}, query: "TTL @a; TTL @b; TTL @l",
+		fromLog: "changed_since => -1 -1 -1", fromCheckpoint: "applied => -1 -1 -1",
 	},
 	"expiry kept by GETEX": {
 		kept: []string{"SET @a x"}, lost: []string{"SET @a y"}, later: []string{"GETEX @a"}, query: "GET @a", fromLog: "applied => y",
 	},
 	"counter whose last write is an expiry": {
 		kept: []string{"SET @n 100"}, lost: []string{"INCRBY @n 5", "a: EXPIRE @n 9000"}, later: []string{"INCR @n"}, query: "GET @n",
-		fromLog: "applied changed_since => 106", fromCheckpoint: "undecidable => 101",
+		fromLog: "applied applied => 106", fromCheckpoint: "undecidable => 101",
 	},
 	"expiry": {
 		lost: []string{"RPUSH @l a; PEXPIREAT @l 4000000000000"}, query: "LRANGE @l 0 -1; PEXPIRETIME @l", fromLog: "applied => [a] 4000000000000",

@@ -33,6 +33,11 @@ type Change struct {
 	ElementName []byte
 }
 
+// IsRemoval reports whether the change leaves its key or element absent.
+func (c *Change) IsRemoval() bool {
+	return slices.ContainsFunc([]string{"DEL", "UNLINK", "HDEL", "SREM", "ZREM"}, func(name string) bool { return IsKeyword(c.Words[0], name) })
+}
+
 // changeShape describes the arguments of a command. They repeat in groups of stride, after the key if the command has elements.
 type changeShape struct {
 	effect Effect

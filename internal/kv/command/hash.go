@@ -43,7 +43,7 @@ func runHashIncrement(c *call) {
 	increment := c.getInteger(2)
 	stored, isFound := c.findMember(c.openKey(0, model.TypeHash), c.arguments[1])
 	if sum, isValid := c.addInteger(stored, isFound, increment, errFieldNotInteger); isValid {
-		c.putMember(c.openCollection(0, model.TypeHash), c.arguments[1], strconv.AppendInt(nil, sum, 10), isFound)
+		c.updateField(strconv.AppendInt(nil, sum, 10), isFound)
 		c.appendInteger(sum)
 	}
 }
@@ -53,9 +53,17 @@ func runHashIncrementByFloat(c *call) {
 	c.failUnless(!increment.IsInf(), errInfiniteValue)
 	stored, isFound := c.findMember(c.openKey(0, model.TypeHash), c.arguments[1])
 	if sum, isValid := c.addFloat(stored, isFound, increment, errFieldNotFloat); isValid {
-		c.putMember(c.openCollection(0, model.TypeHash), c.arguments[1], sum, isFound)
+		c.updateField(sum, isFound)
 		c.appendBulk(sum)
 	}
+}
+
+// updateField gives the field of `key field ...` a value that builds on its present one.
+func (c *call) updateField(value []byte, isFound bool) {
+	assignment := c.openKey(0, model.TypeHash).GetElementAssignment(c.encodeMember(c.arguments[1]))
+	key := c.openCollection(0, model.TypeHash)
+	c.putMember(key, c.arguments[1], value, isFound)
+	key.SetElementAssignment(c.encodeMember(c.arguments[1]), assignment)
 }
 
 func newHashListing(hasFields, hasValues bool) func(*call) {

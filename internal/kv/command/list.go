@@ -158,10 +158,14 @@ func runListMove(c *call) {
 	if c.err != nil {
 		return
 	}
+	inheritance := source.GetInheritance()
 	for _, item := range c.popItems(source, from, 1) {
 		destination := c.openCollection(1, model.TypeList)
 		c.pushItem(destination, to, item.Value)
-		destination.SetExpiry(expiresAt)
+		if destination == source {
+			destination.SetExpiry(expiresAt)
+			destination.SetInheritance(inheritance)
+		}
 		c.appendBulk(item.Value)
 	}
 }

@@ -149,6 +149,10 @@ func (c *call) applyWrite(key *transaction.Key, options *wire.Options, value []b
 			key.SetExpiry(0) // After an approved loss, a PERSIST is stored even if it changes nothing.
 		}
 		return false
+	case c.spec.Operation == wire.OperationSet && options.ExpiryKind == wire.ExpiryKeep:
+		inheritance := model.Inheritance{Expiry: key.GetInheritance().Expiry}
+		key.SetString(value, expiresAt)
+		key.SetInheritance(inheritance)
 	case c.spec.Operation == wire.OperationSet:
 		key.SetString(value, expiresAt)
 	case c.spec.Operation == wire.OperationDelete:

@@ -70,7 +70,13 @@ func newSetOperation(operator setOperator) func(*call) {
 				c.appendBulk(getMember(element))
 			}
 		} else if c.err == nil {
-			c.storeSet(c.transaction.OpenKey(c.arguments[0]), result)
+			destination := c.transaction.OpenKey(c.arguments[0])
+			var inheritance model.Inheritance
+			if slices.ContainsFunc(c.arguments[1:], func(name []byte) bool { return bytes.Equal(name, c.arguments[0]) }) {
+				inheritance.Value = destination.GetInheritance().Value
+			}
+			c.storeSet(destination, result)
+			destination.SetInheritance(inheritance)
 		}
 	}
 }

@@ -98,6 +98,10 @@ func newSortedAdd(defaults addOptions) func(*call) {
 			}
 			isSkipped := isFound && options.onlyNew || !isFound && options.onlyExisting || !c.failUnless(!math.IsNaN(score), errScoreIsNaN) ||
 				isFound && (options.onlyGreater && score <= previous || options.onlyLess && score >= previous)
+			var assignment model.Assignment
+			if options.increments || options.onlyGreater || options.onlyLess {
+				assignment = key.GetElementAssignment(c.encodeMember(pairs[1]))
+			}
 			if !isSkipped && (!isFound || score != previous) {
 				c.putScore(c.openCollection(0, model.TypeSortedSet), pairs[1], score, stored, isFound)
 				if !isFound || options.countsChanges {
@@ -105,6 +109,9 @@ func newSortedAdd(defaults addOptions) func(*call) {
 				}
 			} else if !isSkipped {
 				key.ConfirmElement(c.encodeMember(pairs[1]))
+			}
+			if !isSkipped && assignment != 0 {
+				key.SetElementAssignment(c.encodeMember(pairs[1]), assignment)
 			}
 			if options.increments {
 				c.appendStoredScore(binary.BigEndian.AppendUint64(nil, encodeScore(score)), !isSkipped)

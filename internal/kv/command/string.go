@@ -46,7 +46,7 @@ func (c *call) setPairs() {
 func runAppend(c *call) {
 	key := c.openKey(0, model.TypeString)
 	value := slices.Concat(key.GetString(), c.arguments[1])
-	key.SetString(value, key.GetExpiry())
+	key.UpdateString(value)
 	c.appendInteger(int64(len(value)))
 }
 
@@ -77,7 +77,7 @@ func runSetRange(c *call) {
 		value := make([]byte, max(len(stored), int(offset)+len(patch)))
 		copy(value, stored)
 		copy(value[offset:], patch)
-		key.SetString(value, key.GetExpiry())
+		key.UpdateString(value)
 		c.appendInteger(int64(len(value)))
 	}
 }
@@ -94,7 +94,7 @@ func newIncrement(sign int64) func(*call) {
 		c.failUnless(sign > 0 || amount != math.MinInt64, errDecrementOverflow)
 		key := c.openKey(0, model.TypeString)
 		if sum, isValid := c.addInteger(key.GetString(), exists(key), sign*amount, errNotInteger); isValid {
-			key.SetString(strconv.AppendInt(c.nameBuffer[:0], sum, 10), key.GetExpiry())
+			key.UpdateString(strconv.AppendInt(c.nameBuffer[:0], sum, 10))
 			c.appendInteger(sum)
 		}
 	}
@@ -103,7 +103,7 @@ func newIncrement(sign int64) func(*call) {
 func runIncrementByFloat(c *call) {
 	key := c.openKey(0, model.TypeString)
 	if sum, isValid := c.addFloat(key.GetString(), exists(key), c.requireCounter(c.arguments[1], errNotFloat), errNotFloat); isValid {
-		key.SetString(sum, key.GetExpiry())
+		key.UpdateString(sum)
 		c.appendBulk(sum)
 	}
 }

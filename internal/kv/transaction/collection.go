@@ -12,18 +12,21 @@ import (
 type change struct {
 	Element
 	isDeleted bool
+	// assignment is 0 unless the value builds on an earlier entry's.
+	assignment model.Assignment
 }
 
 // CreateCollection replaces the key by an empty collection without an expiry. The command must then call SetLength.
 func (k *Key) CreateCollection(valueType model.ValueType) {
 	t := k.transaction
 	header := model.CollectionHeader{Incarnation: t.decree, LossMark: t.source.GetLossMark()}
+	record := Record{Type: valueType}
 	if t.mayPrecedeReplay() {
 		if header.ClearedAt = t.decree; k.isLoaded && !k.isChanged && k.record.Type == model.TypeNone {
-			header.ClearedAt = k.record.Decree
+			header.ClearedAt, record.Inheritance.Expiry = k.record.Decree, k.record.Inheritance.Expiry
 		}
 	}
-	k.replaceRecord(Record{Type: valueType})
+	k.replaceRecord(record)
 	k.setHeader(header)
 }
 
@@ -140,11 +143,11 @@ func (k *Key) addChange(name, value []byte, isDeleted bool) bool {
 		return false
 	}
 	if index := k.findChange(name); index >= 0 {
-		k.changes[index].Value, k.changes[index].isDeleted = t.copyBytes(value), isDeleted
+		k.changes[index].Value, k.changes[index].isDeleted, k.changes[index].assignment = t.copyBytes(value), isDeleted, 0
 	} else if t.changedKeySize += len(k.collection.Prefix) + len(name); t.changedKeySize > model.MaxTransactionEntrySize {
 		t.Fail(ErrWriteLimit)
 	} else {
-		k.changes = append(k.changes, change{Element{t.copyBytes(name), t.copyBytes(value)}, isDeleted})
+		k.changes = append(k.changes, change{Element{t.copyBytes(name), t.copyBytes(value)}, isDeleted, 0})
 	}
 	k.isChanged = true
 	return true

@@ -102,7 +102,7 @@ func (k *Key) SetExpiry(expiresAt model.ClusterTime) {
 	case expiresAt != 0 && k.transaction.source.HasPassed(expiresAt):
 		k.Delete()
 	default:
-		k.record.ExpiresAt, k.isChanged = expiresAt, true
+		k.record.ExpiresAt, k.record.Inheritance.Expiry, k.isChanged = expiresAt, 0, true
 	}
 }
 

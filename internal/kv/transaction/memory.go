@@ -36,7 +36,7 @@ func (m *Memory) ApplyOperation(operation model.Operation, decree model.Decree) 
 	if m.Records == nil {
 		m.Records = make(map[string]Record)
 	}
-	m.Records[string(operation.Key)] = Record{operation.Type, bytes.Clone(operation.Value), operation.ExpiresAt, decree, false}
+	m.Records[string(operation.Key)] = Record{Type: operation.Type, Value: bytes.Clone(operation.Value), ExpiresAt: operation.ExpiresAt, Decree: decree}
 	m.Decree = max(m.Decree, decree)
 }
 
@@ -57,6 +57,9 @@ func (m *Memory) FindElement(collection Collection, name []byte) (value []byte, 
 	record := m.Records[string(collection.Prefix)+string(name)]
 	return record.Value, record.Type != model.TypeNone
 }
+
+// FindElementAssignment implements Source. A Memory keeps no model.Inheritance.
+func (*Memory) FindElementAssignment(Collection, []byte) model.Assignment { return 0 }
 
 // ListElements implements Source. It takes time in proportion to all records.
 func (m *Memory) ListElements(collection Collection, selected Range) (elements []Element) {

@@ -22,6 +22,8 @@ type Record struct {
 	Decree model.Decree
 	// IsRemoved is set for an absent key whose delete or expired value is still stored.
 	IsRemoved bool
+	// Inheritance is what the key's next write stores, unless it assigns the value or the expiry.
+	Inheritance model.Inheritance
 }
 
 // Collection identifies the records of one collection.
@@ -55,6 +57,8 @@ type Source interface {
 	CheckKey(key []byte) error
 	FindRecord(key []byte) Record
 	FindElement(collection Collection, name []byte) (value []byte, isFound bool)
+	// FindElementAssignment returns what the next write of an element inherits, unless it assigns the value.
+	FindElementAssignment(collection Collection, name []byte) model.Assignment
 	ListElements(collection Collection, selected Range) []Element
 	// GetLossMark returns the present value of model.CollectionHeader.LossMark.
 	GetLossMark() uint64
@@ -204,7 +208,7 @@ func (t *Transaction) VisitOperations(visit func(operation model.Operation, isUs
 		}
 		start := len(t.arena)
 		operation := model.Operation{Key: key.name, Value: key.record.Value, ExpiresAt: key.record.ExpiresAt, Type: key.record.Type}
-		if operation.Type.IsCollection() {
+		if operation.Inheritance = key.record.Inheritance; operation.Type.IsCollection() {
 			t.arena = key.header.Append(t.arena)
 			operation.Value = t.takeArena(start)
 		}
@@ -212,7 +216,8 @@ func (t *Transaction) VisitOperations(visit func(operation model.Operation, isUs
 		for _, change := range key.changes {
 			t.arena = append(append(t.arena[:start], key.collection.Prefix...), change.Name...)
 			if !change.isDeleted {
-				visit(model.Operation{Key: t.takeArena(start), Value: change.Value, Type: model.TypeElement}, false)
+				inheritance := model.Inheritance{Value: change.assignment}
+				visit(model.Operation{Key: t.takeArena(start), Value: change.Value, Type: model.TypeElement, Inheritance: inheritance}, false)
 			} else if !key.isNew() || t.mayPrecedeReplay() {
 				visit(model.Operation{Key: t.takeArena(start)}, false)
 			}

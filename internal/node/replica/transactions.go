@@ -84,6 +84,11 @@ func (o owner) CheckKey(key []byte) error {
 	return nil
 }
 
+// HasVersion implements kv.Log.
+func (o owner) HasVersion(version model.ClusterVersion) bool {
+	return o.env.Identity.Definition.HasVersion(version)
+}
+
 // lossMark is the result of GetLossMark for record and manifest.
 type lossMark struct {
 	record   *model.Record
@@ -108,6 +113,11 @@ func computeLossMark(record *model.Record, manifest *model.Manifest) (mark uint6
 	for index, decrees := range slices.Concat(record.LostEntries, manifest.LostEntries) {
 		if index < len(record.LostEntries) || !slices.Contains(record.LostEntries, decrees) {
 			add(uint64(decrees.First), uint64(decrees.Last))
+		}
+	}
+	for index := range record.Contradictions {
+		if found := &record.Contradictions[index]; found.Approved {
+			add(uint64(found.First), uint64(found.Last.Ballot))
 		}
 	}
 	return mark

@@ -127,6 +127,9 @@ func (b copyBuilder) getCopy(record *api.QuarantinedWrite) *lostTransaction {
 		t = b.newTransaction(*b.newTableCandidate(b.checkpoint, api.QuarantinedWrite{Operation: api.OperationTransaction}, decree))
 		t.request.Replay.IsCopy, b.checkpoint.copies[decree] = true, t
 	}
+	if record.Operation != api.OperationCollection && record.ValueBelow != 0 {
+		t.ValueBelow = min(cmp.Or(t.ValueBelow, record.ValueBelow), record.ValueBelow)
+	}
 	if t.addKey(record.Key); record.TableDecree == 0 {
 		t.withholdTransaction(model.ReplayLookup, OutcomeUndecidable, "the checkpoint has no decree for one of its records")
 	} else if api.ContainsKey(b.checkpoint.omitted, record.Key) {

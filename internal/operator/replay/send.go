@@ -141,6 +141,9 @@ func (r *lossReplay) sendWrite(ctx context.Context, write *candidate) (Outcome, 
 	if write.hasForeignVersion {
 		return OutcomeUndecidable, nil
 	}
+	if slices.ContainsFunc(write.versions, write.predatesWrite) {
+		write.isUncertain, write.reviewReason = true, outdatedResultReason
+	}
 	if skipped := r.findSkippedWrite(write); skipped != nil {
 		write.isUncertain = true
 		write.reviewReason = fmt.Sprintf("it may be the replay of an older write than that of decree %d, which only other nodes have", skipped.order.Decree)
@@ -163,6 +166,10 @@ func (r *lossReplay) sendWrite(ctx context.Context, write *candidate) (Outcome, 
 		return OutcomeApplied, nil
 	case response.Verdict == wire.VerdictFails && write.isInferred:
 		return OutcomeChanged, nil
+	case response.Verdict == wire.VerdictInherited:
+		if outcome, err := r.decideInheritedKey(ctx, write); err != nil || outcome != OutcomeChanged || write.isInferred {
+			return outcome, err
+		}
 	}
 	if isPresent, err := r.isPresent(ctx, write); err != nil || isPresent {
 		return OutcomePresent, err
@@ -196,6 +203,24 @@ func (r *lossReplay) sendAsTransaction(ctx context.Context, write *candidate) (R
 	return results[0], nil
 }
 
+// decideInheritedKey decides write if the later writes of its key may build on the state from before the loss. An equal value then
+// proves nothing, since it may be a sum of other terms.
+func (r *lossReplay) decideInheritedKey(ctx context.Context, write *candidate) (Outcome, error) {
+	write.isUncertain = write.isUncertain || write.isInferred
+	switch result, err := r.sendAsTransaction(ctx, write); {
+	case err != nil:
+		return "", err
+	case result.Outcome == "":
+		write.reviewReason = "later writes may build on the value from before the loss; only a client credential without limits can decide that"
+		return OutcomeUndecidable, nil
+	case result.Outcome == OutcomeApplied && write.isUncertain:
+		return OutcomeUndecidable, nil
+	default:
+		write.reviewReason = result.Reason
+		return result.Outcome, nil
+	}
+}
+
 // decideChangedKey finds whether a later write has superseded write. The change may be the replay or the resend of an earlier lost write,
 // or that of one element, which leaves the others that write would have removed.
 func (r *lossReplay) decideChangedKey(ctx context.Context, write *candidate) (Outcome, error) {
@@ -211,6 +236,7 @@ func (r *lossReplay) decideChangedKey(ctx context.Context, write *candidate) (Ou
 		}
 	}
 	if hasLostValue, err := r.hasLostValue(ctx, write); err != nil || hasLostValue {
+		write.reviewReason = "the key has the value of an older lost write, which an earlier replay may have applied"
 		return OutcomeUndecidable, err
 	}
 	return OutcomeChanged, nil

@@ -61,6 +61,9 @@ func (t *lostTransaction) withholdTransaction(mode model.ReplayMode, outcome Out
 func (r *lossReplay) newTransaction(write candidate) *lostTransaction {
 	r.boundWrite(&write)
 	replay := &model.Replay{Decree: write.order.Decree, Branch: write.loss.LastBallot, Since: min(write.since, write.order.Decree)}
+	if write.loss.LastBallot != 0 {
+		replay.ContinuedThrough = write.loss.BestCopy.Decree
+	}
 	t := &lostTransaction{candidate: write, request: model.Transaction{Protocol: 2, Replay: replay}}
 	switch {
 	case write.Operation == api.OperationDamaged:
@@ -224,6 +227,7 @@ func (r *lossReplay) listTransactions(entries []*candidate, sources []*lostCheck
 		return cmp.Or(r.compareAge(&a.candidate, &b.candidate), cmp.Compare(a.order.Ballot, b.order.Ballot))
 	})
 	r.withholdUndoneIncrements(transactions)
+	withholdOutdatedResults(transactions)
 	addExpiries(transactions)
 	return transactions
 }

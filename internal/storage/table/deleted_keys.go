@@ -101,7 +101,7 @@ func (s *Store) NewDeletion(
 func (m *Merge) applyAction(r *record) bool {
 	action := m.selectAction(r.key, r.decree)
 	if action == RecordDeleted {
-		r.deleted, r.value, r.expiresAt = true, nil, 0
+		r.deleted, r.value, r.expiresAt, r.inheritance = true, nil, 0, model.Inheritance{}
 	}
 	return action != RecordOmitted
 }

@@ -19,11 +19,32 @@ type Version struct {
 	IsDecreeBound, Exists bool
 	// Type is model.TypeNone unless Exists is set.
 	Type model.ValueType
+	// Inheritance is that of the record, also once it has expired.
+	Inheritance model.Inheritance
 }
 
 // NewVersion returns the state that operation leaves at decree. It refers to the operation's value.
 func NewVersion(operation model.Operation, decree model.Decree) Version {
-	return Version{Value: operation.Value, ExpiresAt: operation.ExpiresAt, Decree: decree, Exists: operation.Type != model.TypeNone, Type: operation.Type}
+	return Version{
+		Value: operation.Value, ExpiresAt: operation.ExpiresAt, Decree: decree, Exists: operation.Type != model.TypeNone, Type: operation.Type,
+		Inheritance: operation.Inheritance,
+	}
+}
+
+// GetAssignments returns the last assignments of the value and of the expiry, which a write that keeps both inherits. That of a
+// collection's value is its creation, and that of an expired value is the assignment of the expiry.
+func (v *Version) GetAssignments() model.Inheritance {
+	own := model.NewAssignment(v.Decree, 0)
+	if v.IsDecreeBound {
+		own = own.AddFlag(model.AssignmentIsBound)
+	}
+	expiry := cmp.Or(v.Inheritance.Expiry, own)
+	if !v.Exists {
+		return model.Inheritance{Value: expiry.AddFlag(model.AssignmentIsRemoval), Expiry: expiry}
+	} else if incarnation := model.GetIncarnation(v.Type, v.Value); incarnation != 0 {
+		own = model.NewAssignment(incarnation, 0)
+	}
+	return model.Inheritance{Value: cmp.Or(v.Inheritance.Value, own), Expiry: expiry}
 }
 
 // NewAbsentVersion returns the state of a key of which manifest has no record.
@@ -54,7 +75,7 @@ func (s *Store) findVersion(partition model.PartitionID, manifest *model.Manifes
 	version := NewAbsentVersion(manifest)
 	err := s.findRecord(partition, manifest, newLookupKey(key, nearby), mode, func(file *model.TableFile, newest record) {
 		version.Decree, version.IsDecreeBound = cmp.Or(newest.decree, newest.decreeBound, file.Through.Decree, manifest.Position.Decree), newest.decree == 0
-		if version.Exists = !newest.deleted; version.Exists {
+		if version.Exists, version.Inheritance = !newest.deleted, newest.inheritance; version.Exists {
 			version.Value, version.ExpiresAt, version.Type = slices.Clip(newest.value), newest.expiresAt, newest.valueType
 			if mode != readCached || int64(len(newest.value)) < file.BlockSize { // A small value must not keep its block alive.
 				version.Value = append([]byte{}, newest.value...)

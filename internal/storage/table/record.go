@@ -35,12 +35,14 @@ type record struct {
 	decreeBound model.Decree
 	// expiresAt is 0 for a delete, and for a set without an expiry.
 	expiresAt model.ClusterTime
+	// inheritance is zero in a delete, unless that replaces an expired record.
+	inheritance model.Inheritance
 }
 
 func convertOperation(operation *model.Operation, decree model.Decree) record {
 	return record{
 		key: operation.Key, value: operation.Value, deleted: operation.Type == model.TypeNone, valueType: operation.Type,
-		decree: decree, expiresAt: operation.ExpiresAt,
+		decree: decree, expiresAt: operation.ExpiresAt, inheritance: operation.Inheritance,
 	}
 }
 
@@ -50,7 +52,9 @@ func (r *record) cloneOperation() model.Operation {
 		return model.Operation{Key: slices.Clone(r.key)}
 	}
 	content := append(append(make([]byte, 0, len(r.key)+len(r.value)), r.key...), r.value...)
-	return model.Operation{Key: content[:len(r.key):len(r.key)], Value: content[len(r.key):], ExpiresAt: r.expiresAt, Type: r.valueType}
+	return model.Operation{
+		Key: content[:len(r.key):len(r.key)], Value: content[len(r.key):], ExpiresAt: r.expiresAt, Type: r.valueType, Inheritance: r.inheritance,
+	}
 }
 
 // boundDecree sets decreeBound in a record of file that has neither a decree nor a bound.
@@ -78,12 +82,15 @@ func encodeRecord(r *record, storedKey []byte, format uint8) (sstable.InternalKe
 		sequence = pebble.SeqNum(r.decree)
 	}
 	kind, value := sstable.InternalKeyKindSet, r.value
-	if r.deleted {
+	switch hasInheritance := r.inheritance != (model.Inheritance{}); {
+	case r.deleted && hasInheritance:
+		kind, value = kindTypedSet, r.inheritance.AppendRecordPrefix(nil, model.TypeNone, 0)
+	case r.deleted:
 		kind, value = sstable.InternalKeyKindDelete, nil
-	} else if r.valueType > model.TypeString {
-		value = append(make([]byte, 0, 1+binary.MaxVarintLen64+len(value)), byte(r.valueType))
-		kind, value = kindTypedSet, append(binary.AppendUvarint(value, uint64(r.expiresAt)), r.value...)
-	} else if r.expiresAt != 0 {
+	case r.valueType > model.TypeString || hasInheritance:
+		value = r.inheritance.AppendRecordPrefix(make([]byte, 0, 1+binary.MaxVarintLen64+len(value)), r.valueType, r.expiresAt)
+		kind, value = kindTypedSet, append(value, r.value...)
+	case r.expiresAt != 0:
 		kind, value = kindExpiringSet, append(binary.LittleEndian.AppendUint64(nil, uint64(r.expiresAt)), value...)
 	}
 	return pebble.MakeInternalKey(storedKey, sequence, kind), value
@@ -108,12 +115,17 @@ func (r *record) decode(key *sstable.InternalKey, value []byte) error {
 }
 
 func (r *record) decodeTypedValue(stored []byte) (isValid bool) {
-	if len(stored) == 0 || model.ValueType(stored[0]) <= model.TypeString || model.ValueType(stored[0]) > model.TypeOutcome {
+	if len(stored) == 0 || model.ValueType(stored[0]) <= model.TypeString || model.ValueType(stored[0]&^model.InheritanceFlag) > model.TypeOutcome {
 		return false
 	}
 	expiresAt, size := binary.Uvarint(stored[1:])
-	if size > 0 {
-		r.valueType, r.expiresAt, r.value = model.ValueType(stored[0]), model.ClusterTime(expiresAt), stored[1+size:]
+	if size <= 0 {
+		return false
 	}
-	return size > 0
+	r.valueType, r.expiresAt, r.value = model.ValueType(stored[0]&^model.InheritanceFlag), model.ClusterTime(expiresAt), stored[1+size:]
+	if stored[0]&model.InheritanceFlag != 0 {
+		r.inheritance, r.value = model.CutInheritance(r.value)
+		r.deleted = r.valueType == model.TypeNone
+	}
+	return r.value != nil
 }

@@ -72,7 +72,7 @@
   test: TestPlainRequestsOnACollection
 - name: expire_keeps_the_type
   file: kv/write.go
-  text: 'setHeaderExpiry(entry, current.Type)'
+  text: 'setHeaderExpiry(entry, current.Type, inheritance)'
   replacement: ''
   package: testing/incident
   test: TestPlainRequestsOnACollection

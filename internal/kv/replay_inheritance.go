@@ -1,0 +1,113 @@
+package kv
+
+import (
+	"strconv"
+
+	"github.com/pinecrest-freight/salvor/internal/kv/command"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
+)
+
+// Only an assignment supersedes a lost one, and a value and an expiry are assigned separately. The model.Inheritance of a record names
+// the assignments that its write has kept.
+
+// hasUnchangedString reports whether the later writes of key have changed nothing but the expiry of a string.
+func (r *replayRun) hasUnchangedString(key *replayedKey) bool {
+	assignment := key.Inheritance.Value
+	return key.Type == model.TypeString && assignment != 0 && !assignment.HasFlag(model.AssignmentIsModified) &&
+		isUnchangedOrigin(r.findOrigin(key.name, assignment.GetDecree()))
+}
+
+// hasLaterExpiry reports whether a later write has certainly assigned the expiry of key, or removed the key.
+func (r *replayRun) hasLaterExpiry(key *replayedKey) bool {
+	assignment := key.GetAssignments().Expiry
+	_, isEarlier := r.findOrigin(key.name, assignment.GetDecree())
+	return !isEarlier && !assignment.HasFlag(model.AssignmentIsBound)
+}
+
+// findTarget returns the state of the key or the element of change.
+func (r *replayRun) findTarget(key *replayedKey, change *command.Change) table.Version {
+	if change.ElementName != nil {
+		return r.findElement(key, change.ElementName)
+	}
+	return key.Version
+}
+
+// hasInheritedValue reports whether the value that the assignment change replaces may still be part of its changed key or element.
+func (r *replayRun) hasInheritedValue(key *replayedKey, change *command.Change) bool {
+	target := r.findTarget(key, change)
+	assignment := target.GetAssignments().Value
+	switch {
+	case !target.Exists || assignment.HasFlag(model.AssignmentIsRemoval) && change.IsRemoval():
+		return false
+	case r.Since < assignment.GetDecree() && assignment.GetDecree() <= r.ContinuedThrough && mayBeComputed(key.Type, &target):
+		return true
+	default: // The entries that follow a damaged one have built on that.
+		return target.Inheritance.Value != 0 &&
+			(mayPrecede(assignment, min(r.Since, r.Decree-1)) || r.repeatsEarlierWrite(key, assignment.GetDecree(), r.Decree))
+	}
+}
+
+// mayBeComputed reports whether a command can have derived target, which is a key of keyType or its element, from an earlier value.
+func mayBeComputed(keyType model.ValueType, target *table.Version) bool {
+	if target.Type == model.TypeElement && keyType == model.TypeHash {
+		_, err := strconv.ParseFloat(string(target.Value), 64)
+		return err == nil
+	}
+	return keyType == model.TypeString || target.Type == model.TypeElement && keyType == model.TypeSortedSet
+}
+
+// parseLostExpiries sets each key's lostExpiry. A replay states every expiry by a PEXPIREAT or a PERSIST after the other writes of its key.
+func (r *replayRun) parseLostExpiries() {
+	for _, words := range r.request.Commands {
+		if len(words) == 3 && command.IsKeyword(words[0], "PEXPIREAT") {
+			expiresAt, _ := strconv.ParseInt(string(words[2]), 10, 64) // The command fails on any other argument.
+			r.keysByName[string(words[1])].lostExpiry = model.ClusterTime(expiresAt)
+		}
+	}
+}
+
+// lacksLostExpiry reports whether the changed key has, or has been removed by, an older expiry than the one that the lost transaction has left.
+func (r *replayRun) lacksLostExpiry(key *replayedKey) bool {
+	if key.Exists {
+		return !key.hasLaterExpiry && key.ExpiresAt != key.lostExpiry
+	}
+	return !key.hasLaterExpiry && !r.hasLostExpiryPassed(key)
+}
+
+func (r *replayRun) hasLostExpiryPassed(key *replayedKey) bool {
+	return key.lostExpiry != 0 && r.source.HasPassed(key.lostExpiry)
+}
+
+// checkExpiry is checkChange for the expiry of key. One that has passed never removes the later writes of a key.
+func (r *replayRun) checkExpiry(key *replayedKey) model.ReplayResult {
+	switch assignment := key.GetAssignments().Expiry; {
+	case key.isUnchanged && !key.hasLaterExpiry:
+		return model.ReplayApplied
+	case key.isSkipped || !r.lacksLostExpiry(key):
+		return model.ReplayOverwritten
+	case !key.Exists || r.hasLostExpiryPassed(key) || assignment.HasFlag(model.AssignmentIsBound) && assignment.GetDecree() > r.Since:
+		return model.ReplayInheritedExpiry
+	default:
+		return model.ReplayApplied
+	}
+}
+
+// restoreLaterExpiries follows the commands. It returns model.ReplayApplied unless an expiry that a later write has replaced has removed a key.
+func (r *replayRun) restoreLaterExpiries() model.ReplayResult {
+	for _, key := range r.keys {
+		if !key.isUnchanged || !key.hasLaterExpiry || !key.isWritten {
+			continue
+		}
+		written := r.view.OpenKey(key.name)
+		if written.GetType() == model.TypeNone {
+			if key.lostExpiry != 0 {
+				return model.ReplayReplacedKey
+			}
+			key.isUnchanged = false // A delete has no record of that expiry, which a further lost write would need.
+		}
+		written.SetExpiry(key.ExpiresAt)
+		written.SetInheritance(model.Inheritance{Value: written.GetInheritance().Value, Expiry: key.GetAssignments().Expiry})
+	}
+	return model.ReplayApplied
+}

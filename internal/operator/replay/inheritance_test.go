@@ -1,0 +1,183 @@
+package replay
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
+)
+
+const stringQuery = "GET k; PEXPIRETIME k"
+
+// The cluster time is 1000 during the writes, and 3000 during the replay.
+func TestOnlyAnAssignmentSupersedesALostWrite(t *testing.T) {
+	for name, test := range map[string]struct{ kept, lost, later, query, fromLog, fromCheckpoint string }{
+		"assigned":                 {"SET k old", "SET k new", "SET k last, PEXPIREAT k 9000", "", "changed_since => last 9000", ""},
+		"expiry":                   {"SET k old", "SET k new PXAT 5000", "PEXPIREAT k 9000", "", "applied => new 9000", ""},
+		"expiry in a transaction":  {"SET k old", "SET k new", "GETEX k PXAT 8000, PEXPIREAT k 9000;", "", "applied => new 9000", ""},
+		"PERSIST without effect":   {"SET k old", "SET k new PXAT 2000", "PERSIST k", "", "applied => new -1", ""},
+		"expiry of a deleted key":  {"SET k old", "DEL k", "PEXPIREAT k 9000", "", "applied => -2", ""},
+		"sliding expiry":           {"SET k old", "PEXPIREAT k 5000", "PEXPIREAT k 9000", "", "applied => old 9000", ""},
+		"removed by later expiry":  {"SET k old", "SET k new", "PEXPIREAT k 2000", "", "changed_since => -2", ""},
+		"expiry between two":       {"SET k old", "SET k a;, APPEND k b, PEXPIREAT k 5000;", "PERSIST k", "", "applied applied changed_since => ab -1", "applied => ab -1"},
+		"expiry after a new value": {"SET k old", "DEL k;, SET k b PXAT 5000;", "PERSIST k", "", "applied undecidable => -2", "applied => b -1"},
+		"passed in the command":    {"SET k old", "SET k new PXAT 2000;", "PERSIST k", "", "undecidable => old -1", "applied => new -1"},
+		"increment":                {"SET k 500", "SET k 0", "INCR k, PEXPIREAT k 9000", "", "undecidable => 501 9000", ""},
+		"increment to equal value": {"SET k 4", "SET k 5", "INCR k", "", "undecidable => 5 -1", ""},
+		"increment of absent key":  {"", "SET k 7", "INCRBYFLOAT k 1", "", "undecidable => 1 -1", ""},
+		"increment after a delete": {"SET k 500", "DEL k", "INCR k", "", "undecidable => 501 -1", ""},
+		"new counter":              {"", "SET k 7, DEL k", "INCR k", "", "superseded changed_since => 1 -1", "changed_since => 1 -1"},
+		"reset counter":            {"SET k 500", "SET k x", "DEL k, INCR k", "", "changed_since => 1 -1", ""},
+		"append":                   {"SET k old", "SET k new", "APPEND k x", "", "undecidable => oldx -1", ""},
+		"range":                    {"SET k old", "SET k new", "SETRANGE k 0 x", "", "undecidable => xld -1", ""},
+		"kept expiry":              {"SET k old PXAT 5000", "SET k new", "SET k last KEEPTTL", "", "undecidable => last 5000", ""},
+		"kept in a transaction":    {"SET k old PXAT 5000", "SET k new", "SET k last KEEPTTL;", "", "undecidable => last 5000", ""},
+		"both keep the expiry":     {"SET k old PXAT 5000", "SET k new KEEPTTL", "SET k last KEEPTTL", "", "changed_since => last 5000", ""},
+		"removed by older expiry":  {"SET k old PXAT 2000", "SET k new", "APPEND k x", "", "undecidable => -2", ""},
+		"field":                    {"HSET k f 500", "a: HSET k f 0", "HINCRBY k f 1", "HGET k f", "undecidable => 501", ""},
+		"deleted field":            {"HSET k f 500 g x", "HDEL k f", "HINCRBYFLOAT k f 1", "HGET k f", "undecidable => 501", ""},
+		"field of a new hash":      {"", "a: HSET k f 7", "HINCRBY k f 1", "HGET k f", "undecidable => 1", ""},
+		"assigned field":           {"HSET k f 500", "a: HSET k f x", "HSET k f 7; HINCRBY k f 1, HINCRBY k f 1", "HGET k f", "changed_since => 9", ""},
+		"score":                    {"ZADD k 5 m 1 n", "ZREM k m", "ZINCRBY k 1 m", "ZSCORE k m", "undecidable => 6", ""},
+		"highest score":            {"ZADD k 1 m", "ZADD k 9 m", "ZADD k GT 5 m", "ZSCORE k m", "undecidable => 5", ""},
+		"stored in its source":     {"SADD k a", "DEL k", "SUNIONSTORE k k other, SADD k b", "SCARD k", "undecidable => 2", ""},
+		"stored from another key":  {"SADD k a, SADD other b c", "DEL k", "SUNIONSTORE k other", "SCARD k", "changed_since => 2", ""},
+		"rotated item":             {"RPUSH k a", "DEL k", "RPOPLPUSH k k", "LLEN k", "undecidable => 1", ""},
+		"expiry of a collection":   {"RPUSH k a; PEXPIREAT k 5000", "PERSIST k", "RPUSH k b", "LLEN k; PEXPIRETIME k", "applied => 2 -1", ""},
+		"expiry of a new list":     {"", "RPUSH k a; PEXPIREAT k 5000", "RPUSH k b", "LLEN k; PEXPIRETIME k", "applied => 2 5000", ""},
+		"expiry that has passed":   {"RPUSH k a", "PEXPIREAT k 2000", "RPUSH k b", "LLEN k; PEXPIRETIME k", "undecidable => 2 -1", ""},
+		"expired collection":       {"RPUSH k a; PEXPIREAT k 2000", "PERSIST k", "RPUSH k b", "LLEN k", "undecidable => 0", ""},
+		"later expiry of a list":   {"RPUSH k a", "PEXPIREAT k 5000", "PEXPIREAT k 9000, RPUSH k b", "PEXPIRETIME k", "changed_since => 9000", ""},
+	} {
+		for index, expected := range []string{test.fromLog, test.fromLog, cmp.Or(test.fromCheckpoint, test.fromLog)} {
+			t.Run(fmt.Sprint(name, " ", index), func(t *testing.T) {
+				p := newTestPartition(t)
+				defer p.cluster.Close()
+				p.runScript(test.kept)
+				p.loseWrites(test.lost, index == 2)
+				p.runScript(test.later)
+				if p.env.CommittedTime = 3000; index > 0 {
+					p.flushLog()
+				}
+				query := cmp.Or(test.query, stringQuery)
+				require.Equal(t, expected, p.replayItems(Options{})+" => "+p.runCommands(query))
+				state := p.runCommands(query)
+				require.NotRegexp(t, "applied|merged", p.replayItems(Options{}))
+				require.Equal(t, state, p.runCommands(query))
+			})
+		}
+	}
+}
+
+func TestInheritedValueNeedsAReviewWithALimitedCredential(t *testing.T) {
+	p := newTestPartition(t)
+	defer p.cluster.Close()
+	p.runScript("SET k old, SET other old")
+	p.loseWrites("SET k new, SET other new", false)
+	p.runScript("PEXPIREAT k 9000, SET other last")
+	p.isLimited = true
+	require.Equal(t, "undecidable changed_since", p.replayItems(Options{}))
+}
+
+func TestPlainExpiryStaysPlainBeforeALossAndBeforeTheUpgrade(t *testing.T) {
+	p := newTestPartition(t)
+	defer p.cluster.Close()
+	p.runScript("SET k old, PEXPIREAT k 8000")
+	p.version = model.InheritanceVersion - 1
+	p.loseWrites("SET k new", false)
+	p.runScript("PEXPIREAT k 9000, PERSIST k, PERSIST k, SET k last KEEPTTL")
+	for _, entry := range p.entries {
+		require.Equal(t, model.EntrySet, entry.Kind)
+	}
+}
+
+func TestLostExpiryBetweenTwoApprovalsSupersedesNoAssignment(t *testing.T) {
+	for _, test := range []struct {
+		first, second string
+		isFlushed     bool
+		expected      string
+	}{
+		{"SET k new", "PEXPIREAT k 9000", false, "superseded undecidable => old -1"},
+		{"SET k new", "APPEND k x", true, "superseded undecidable => old -1"},
+		{"SET k new;", "APPEND k x", true, "applied undecidable => new -1"},
+		{"SET k new", "APPEND k x", false, "applied applied => newx -1"},
+		{"SET k new", "SET k last, PEXPIREAT k 9000", false, "superseded superseded applied => last 9000"},
+		{"SET other new", "PEXPIREAT k 9000", false, "applied applied => old 9000"},
+	} {
+		p := newTestPartition(t)
+		p.runScript("SET k old")
+		p.loseWrites(test.first, false)
+		p.loseWrites(test.second, test.isFlushed)
+		require.Equal(t, test.expected, p.replayItems(Options{})+" => "+p.runCommands(stringQuery), "%+v", test)
+		p.cluster.Close()
+	}
+}
+
+// The partition has continued without the lost writes before any approval, so those records have no inheritance.
+func TestWriteBeforeTheApprovalOfAContradictionMayBuildOnAnOlderValue(t *testing.T) {
+	p := newTestPartition(t)
+	defer p.cluster.Close()
+	p.runScript("SET k old, HSET h n 500 status old, SET assigned old")
+	loss := p.loseWrites("SET k new, HSET h n 0, HSET h status new, SET assigned new", false)
+	p.lossMark = 0
+	p.runScript("PEXPIREAT k 9000, HINCRBY h n 1, HSET h status last")
+	p.lossMark, loss.LastBallot, loss.BestCopy.Decree = 1, lastBallot, p.lastDecree
+	p.runScript("SET assigned last")
+	require.Equal(t, "undecidable undecidable changed_since changed_since", p.replayItems(Options{}))
+}
+
+// The reference runs the lost writes, and then each later write that has had an effect.
+func TestReplayWithoutAReviewLeavesTheStateOfAHistoryWithoutALoss(t *testing.T) {
+	expiries := []string{"PEXPIREAT k #000", "PERSIST k"}
+	types := []struct {
+		query                string
+		assignments, updates []string
+	}{
+		{stringQuery, []string{"SET k #", "SET k # PXAT #000", "DEL k"}, []string{"INCRBY k #", "APPEND k #", "SETRANGE k 1 #", "SET k # KEEPTTL", "GETEX k PXAT #000"}},
+		{"HGETALL k; PEXPIRETIME k", []string{"HSET k f# # kept 1", "HDEL k f#"}, []string{"HINCRBY k f# #"}},
+		{"ZRANGE k 0 -1 WITHSCORES; PEXPIRETIME k", []string{"ZADD k # m# 0 kept", "ZREM k m#"}, []string{"ZINCRBY k # m#", "ZADD k INCR # m#"}},
+	}
+	propertytest.Check(t, func(t *rapid.T) {
+		selected := rapid.SampledFrom(types).Draw(t, "type")
+		drawScript := func(templates ...[]string) (texts []string) {
+			for range rapid.IntRange(1, 3).Draw(t, "count") {
+				texts = append(texts, strings.Map(func(character rune) rune {
+					if character == '#' {
+						return rapid.Int32Range('5', '6').Draw(t, "digit")
+					}
+					return character
+				}, rapid.SampledFrom(rapid.SampledFrom(templates).Draw(t, "templates")).Draw(t, "template"))+rapid.SampledFrom([]string{"", ";"}).Draw(t, "end"))
+			}
+			return texts
+		}
+		p, reference := newTestPartition(t), newTestPartition(t)
+		defer p.cluster.Close()
+		defer reference.cluster.Close()
+		kept, lost := strings.Join(drawScript(selected.assignments[:1]), ","), strings.Join(drawScript(selected.assignments, expiries), ",")
+		p.runScript(kept)
+		p.loseWrites(lost, rapid.Bool().Draw(t, "is checkpoint"))
+		reference.runScript(kept + "," + lost)
+		later, query := drawScript(selected.assignments, selected.updates, expiries), selected.query
+		for _, text := range later {
+			previous := p.lastDecree
+			if p.runCommands(text); p.lastDecree != previous {
+				if reference.runCommands("EXISTS k") == "0" && strings.Contains(text, "000") && !strings.HasPrefix(text, "SET") {
+					query, _, _ = strings.Cut(query, ";") // The client has set an expiry only because the key's delete is lost.
+				}
+				reference.runCommands(text)
+			}
+			if rapid.Bool().Draw(t, "is flushed") {
+				p.flushLog()
+			}
+		}
+		if outcomes := p.replayItems(Options{}); !strings.Contains(outcomes, string(OutcomeUndecidable)) {
+			require.Equal(t, reference.runCommands(query), p.runCommands(query), "%q, lost %q, later %q: %s", kept, lost, later, outcomes)
+		}
+	})
+}

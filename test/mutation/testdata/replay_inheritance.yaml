@@ -1,0 +1,78 @@
+- name: update_of_a_string_inherits
+  file: kv/transaction/inheritance.go
+  text: 'inheritance.Value = inheritance.Value.AddFlag(model.AssignmentIsModified)'
+  replacement: ''
+  package: operator/replay
+  test: TestOnlyAnAssignmentSupersedesALostWrite
+- name: update_of_an_element_inherits
+  file: kv/transaction/inheritance.go
+  text: 'k.changes[index].assignment = assignment.AddFlag(model.AssignmentIsModified)'
+  replacement: 'k.changes[index].assignment = 0'
+  package: operator/replay
+  test: TestOnlyAnAssignmentSupersedesALostWrite
+- name: plain_expiry_inherits
+  file: kv/write.go
+  text: 'operation.Inheritance = inheritance'
+  replacement: ''
+  package: operator/replay
+  test: TestOnlyAnAssignmentSupersedesALostWrite
+- name: inheritance_awaits_the_upgrade
+  file: kv/write.go
+  text: ' || !m.log.HasVersion(model.InheritanceVersion)'
+  replacement: ''
+  package: operator/replay
+  test: TestPlainExpiryStaysPlainBeforeALossAndBeforeTheUpgrade
+- name: table_keeps_the_inheritance
+  file: storage/table/record.go
+  text: 'expiresAt: operation.ExpiresAt, inheritance: operation.Inheritance,'
+  replacement: 'expiresAt: operation.ExpiresAt,'
+  package: operator/replay
+  test: TestOnlyAnAssignmentSupersedesALostWrite
+- name: expired_record_keeps_the_inheritance
+  file: storage/table/record.go
+  text: 'case r.deleted && hasInheritance:'
+  replacement: 'case false:'
+  package: operator/replay
+  test: TestOnlyAnAssignmentSupersedesALostWrite
+- name: inherited_value_supersedes_nothing
+  file: kv/replay.go
+  text: '&& r.hasInheritedValue(key, change):'
+  replacement: '&& false:'
+  package: operator/replay
+  test: TestOnlyAnAssignmentSupersedesALostWrite
+- name: inherited_expiry_supersedes_nothing
+  file: kv/replay_inheritance.go
+  text: 'return !key.hasLaterExpiry && key.ExpiresAt != key.lostExpiry'
+  replacement: 'return false'
+  package: operator/replay
+  test: TestOnlyAnAssignmentSupersedesALostWrite
+- name: replay_keeps_a_later_expiry
+  file: kv/replay_inheritance.go
+  text: 'written.SetExpiry(key.ExpiresAt)'
+  replacement: ''
+  package: operator/replay
+  test: TestOnlyAnAssignmentSupersedesALostWrite
+- name: passed_lost_expiry_removes_no_later_write
+  file: kv/replay_inheritance.go
+  text: 'case !key.Exists || r.hasLostExpiryPassed(key) ||'
+  replacement: 'case !key.Exists ||'
+  package: operator/replay
+  test: TestOnlyAnAssignmentSupersedesALostWrite
+- name: equal_sum_is_no_replayed_write
+  file: kv/conditions.go
+  text: 'return wire.VerdictInherited'
+  replacement: 'return wire.VerdictFails'
+  package: operator/replay
+  test: TestOnlyAnAssignmentSupersedesALostWrite
+- name: write_before_a_contradiction_may_inherit
+  file: operator/replay/transaction.go
+  text: 'replay.ContinuedThrough = write.loss.BestCopy.Decree'
+  replacement: ''
+  package: operator/replay
+  test: TestWriteBeforeTheApprovalOfAContradictionMayBuildOnAnOlderValue
+- name: lost_result_replaces_no_write_that_it_lacks
+  file: operator/replay/inheritance.go
+  text: 'return c.ValueBelow != 0 &&'
+  replacement: 'return false &&'
+  package: operator/replay
+  test: TestLostExpiryBetweenTwoApprovalsSupersedesNoAssignment
