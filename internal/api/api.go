@@ -40,6 +40,12 @@ const (
 	PathFinalizeUpgrade  = "/v1/upgrade/finalize"  // Returns Upgrade.
 )
 
+// Endpoints on the first port of every process that has credentials. They accept any role.
+const (
+	PathRevocations    = "/v1/revocations"    // Returns the revocations of certificates, as an array.
+	PathReauthenticate = "/v1/reauthenticate" // Takes the bindings of the caller's connections as an array. Returns those that are open.
+)
+
 // Request holds the parameters of all endpoints.
 type Request struct {
 	// Brief omits the drop histories from a diagnosis.

@@ -83,6 +83,8 @@ const (
 	OneSyncCommitVersion ClusterVersion = 5
 	// FeedVersion permits wire.FeedRequest, and BacklogHeader.IsFeed.
 	FeedVersion ClusterVersion = 5
+	// SignedRevocationVersion permits the author, signature and time of a wire.Revocation.
+	SignedRevocationVersion ClusterVersion = 5
 	// SlowThresholdVersion permits Settings.SlowRequestThreshold.
 	SlowThresholdVersion ClusterVersion = 5
 	// ProvenHistoryVersion permits the metadata's copy of a forced rebuild's definition, and a history in the change of a record.

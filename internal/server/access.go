@@ -24,6 +24,8 @@ var requiredRoles = map[string]credentials.Role{
 	metrics.PathReadiness:      roleAnyone,
 	metrics.PathMetrics:        credentials.RoleReader,
 	api.PathMemberList:         roleAuthenticated,
+	api.PathRevocations:        roleAuthenticated,
+	api.PathReauthenticate:     roleAuthenticated,
 	api.PathAddMember:          credentials.RoleOperator,
 	api.PathRemoveMember:       credentials.RoleOperator,
 	api.PathMember:             credentials.RoleReader,

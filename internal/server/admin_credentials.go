@@ -1,14 +1,18 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -27,6 +31,10 @@ func (m *monitor) serveCredentialReport(writer http.ResponseWriter, _ *http.Requ
 	})
 }
 
+func (m *monitor) serveRevocations(writer http.ResponseWriter, _ *http.Request) {
+	admin.WriteJSON(writer, http.StatusOK, slices.DeleteFunc(m.credential.GetPolicy().ListRevocations(), credentials.IsPasswordRevocation))
+}
+
 func (m *monitor) serveRevoke(writer http.ResponseWriter, httpRequest *http.Request) {
 	request, err := decodeAdminRequest(writer, httpRequest)
 	if err != nil || request.Revocation.Subject == "" {
@@ -34,7 +42,11 @@ func (m *monitor) serveRevoke(writer http.ResponseWriter, httpRequest *http.Requ
 		return
 	}
 	if err = m.checkRevocation(request.Revocation); err == nil {
-		m.credential.AddRevocations(request.Revocation)
+		revocation := wire.Revocation{Subject: request.Revocation.Subject, IssuedThrough: request.Revocation.IssuedThrough}
+		if m.readDefinition().HasVersion(model.SignedRevocationVersion) {
+			revocation.Author, revocation.Signature = credentials.EncodeAuthor(httpRequest.TLS.VerifiedChains[0][0]), request.Revocation.Signature
+		}
+		m.credential.ApplyOperatorRevocation(revocation)
 		m.keeper.process.Logger.Info("revoked", "subject", request.Revocation.Subject, "operator", request.Operator)
 		err = m.keeper.storeRevocations()
 	}
@@ -45,17 +57,35 @@ func (m *monitor) serveRevoke(writer http.ResponseWriter, httpRequest *http.Requ
 	m.serveCredentialReport(writer, httpRequest)
 }
 
+// readDefinition returns nil during the replay.
+func (m *monitor) readDefinition() (definition *model.Definition) {
+	if m.replayed.Load() {
+		m.loop.run(func() { definition = m.server.getDefinition() })
+	}
+	return definition
+}
+
+// applyUnsignedRevocations lets one node spread a revocation while the cluster's version permits no signature, until ctx ends.
+func (m *monitor) applyUnsignedRevocations(ctx context.Context) {
+	for sleep.ForDuration(ctx, credentials.ReloadInterval) == nil {
+		if !m.credential.HasUnprovenRevocations() {
+			continue
+		}
+		if definition := m.readDefinition(); definition != nil && !definition.HasVersion(model.SignedRevocationVersion) {
+			m.credential.ApplyUnprovenRevocations()
+		}
+	}
+}
+
 func (m *monitor) checkRevocation(revocation wire.Revocation) error {
 	if m.credential.GetPolicy().HasRevocation(revocation) {
 		return nil
 	}
-	var definition *model.Definition
-	if m.replayed.Load() {
-		m.loop.run(func() { definition = m.server.getDefinition() })
-	}
 	switch lead := time.Until(time.Unix(0, revocation.IssuedThrough)); {
-	case definition == nil:
+	case m.readDefinition() == nil:
 		return errors.New("the process has not joined the cluster yet")
+	case m.credential.Role == credentials.RoleNode && !m.credential.HasMetPeer():
+		return errors.New("the node has reached no metadata member since its start, so it may have missed a revocation of this operator")
 	case lead > maxRevocationLead:
 		return fmt.Errorf("the revocation's time is %v ahead of the process's clock, limit is %v", lead.Round(time.Second), maxRevocationLead)
 	}

@@ -28,7 +28,8 @@ func newCredentialKeeper(process *Process) *credentialKeeper {
 	k := &credentialKeeper{process: process}
 	revocations, isDegraded, err := readRevocations(process.FS)
 	if err != nil {
-		process.Logger.Error("the stored revocations are unreadable, and apply once another process has sent them", "error", err)
+		process.Logger.Error("the stored revocations are unreadable, so clients and operators are refused until another process has sent them", "error", err)
+		process.Credential.NoteLostRevocations()
 	}
 	if process.Credential.AddRevocations(revocations...); !isDegraded {
 		k.stored = revocations
@@ -91,24 +92,31 @@ func (k *credentialKeeper) storeRevocations() error {
 	return nil
 }
 
-// exchangeRevocations returns conn.Receive for a connection between a node and a member. Until the connection fails,
-// both sides send and apply each other's revocations. onApplied runs after those of each message are applied.
-func exchangeRevocations(credential *credentials.Credential, conn *transport.Conn, onApplied func()) (receive func() (wire.Message, error)) {
+// exchangeRevocations returns conn.Receive for a connection between a node and a member, on which nothing has been sent. Until the
+// connection fails, both sides send and apply each other's revocations. onApplied runs after those of each message are applied.
+func exchangeRevocations(
+	credential *credentials.Credential, peer credentials.Identity, conn *transport.Conn, onApplied func(),
+) (receive func() (wire.Message, error)) {
 	if credential == nil {
 		return conn.Receive
 	}
 	stopSending := credential.FollowRevocations(func(all []wire.Revocation) { conn.Send(&wire.Revocations{Revocations: all}) })
+	hasReceived := false
 	return func() (wire.Message, error) {
 		for {
 			message, err := conn.Receive()
 			if err != nil {
 				stopSending()
-			}
-			received, isRevocations := message.(*wire.Revocations)
-			if !isRevocations {
 				return message, err
 			}
-			credential.AddRevocations(received.Revocations...)
+			received, isRevocations := message.(*wire.Revocations)
+			if !isRevocations && !hasReceived { // A peer sends its revocations first, unless it has none.
+				credential.ApplyRelayedRevocations(peer, nil)
+			}
+			if hasReceived = true; !isRevocations {
+				return message, nil
+			}
+			credential.ApplyRelayedRevocations(peer, received.Revocations)
 			onApplied()
 		}
 	}

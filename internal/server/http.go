@@ -63,6 +63,9 @@ func (p *Process) serveAdmittedHTTP(listener net.Listener, handler http.Handler,
 			conn := request.Context().Value(connKey{}).(*transport.QuotaConn)
 			conn.ForbidEviction()
 			defer conn.AllowEviction(httpEvictionDelay)
+			if request.TLS != nil {
+				defer p.Credential.WatchRequest(request.TLS.VerifiedChains, func() { go conn.Close() })()
+			}
 			handler.ServeHTTP(writer, request)
 		}),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {

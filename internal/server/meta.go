@@ -293,15 +293,16 @@ func (s *metaServer) PublishRoutes(reply *wire.RoutingReply) {
 
 func (s *metaServer) serveNode(conn *transport.Conn, peerName string, credential *credentials.Credential) {
 	connection, contact := meta.Connection{Name: peerName}, &nodeContact{name: peerName}
+	// An emptied member stores a node's revocations before it takes the node's evidence. maintainCredential reports a failure.
+	storeRevocations := func() { _ = s.keeper.storeRevocations() }
+	receive := exchangeRevocations(credential, credentials.Identity{Role: credentials.RoleNode, Name: peerName}, conn, storeRevocations)
 	s.loop.run(func() {
 		s.lastConnection++
 		connection.ID, s.nodeConns[s.lastConnection] = s.lastConnection, conn
 		s.sendMemberList(conn, nil)
 		conn.Send(&wire.Redirect{Term: s.term})
 	})
-	// An emptied member stores a node's revocations before it takes the node's evidence. maintainCredential reports a failure.
-	storeRevocations := func() { _ = s.keeper.storeRevocations() }
-	receiveMessages(exchangeRevocations(credential, conn, storeRevocations), &s.loop, func(message wire.Message) {
+	receiveMessages(receive, &s.loop, func(message wire.Message) {
 		if probe, isProbe := message.(*wire.Redirect); isProbe && probe.Term == wire.StartingTerm {
 			s.service.NoteStartReport(peerName, s.Now())
 			return

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/discovery"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
@@ -94,8 +95,9 @@ func (m *metaLinks) maintainLink(ctx context.Context, link *metaLink) {
 
 func (m *metaLinks) serveLink(ctx context.Context, link *metaLink, conn *transport.Conn) {
 	defer context.AfterFunc(ctx, func() { conn.CloseAfterFlush(closeTimeout) })()
+	receive := exchangeRevocations(m.server.endpoint.Credential, credentials.Identity{Role: credentials.RoleMeta, Name: link.member.Name}, conn, func() {})
 	reportStartDuring(conn.Send, func() { m.server.run(func() { link.conn, m.links = conn, append(m.links, link) }) })
-	m.server.postMessages(exchangeRevocations(m.server.endpoint.Credential, conn, func() {}), func(message wire.Message) {
+	m.server.postMessages(receive, func(message wire.Message) {
 		if link.heardAt = m.server.Now(); link.awaitsAnswer {
 			link.sendProbe(link.heardAt)
 		}

@@ -55,6 +55,10 @@ func (p *Process) startMonitor(server monitoredServer, loop eventRunner, exitOnE
 	if p.Credential != nil {
 		m.keeper = newCredentialKeeper(p)
 		go m.keeper.maintainCredential(ctx)
+		go m.keeper.maintainConnections(ctx)
+		go m.applyUnsignedRevocations(ctx)
+		mux.HandleFunc("POST "+api.PathRevocations, m.serveRevocations)
+		mux.HandleFunc("POST "+api.PathReauthenticate, m.serveReauthentication)
 		mux.HandleFunc("POST "+admin.PathCredentials, m.serveCredentialReport)
 		mux.Handle("POST "+admin.PathRevoke, http.NewCrossOriginProtection().Handler(http.HandlerFunc(m.serveRevoke)))
 	}

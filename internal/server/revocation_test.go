@@ -92,6 +92,7 @@ func TestRevocationNeedsAPlausibleTime(t *testing.T) {
 		credential: credentialstest.Load(t, credentialstest.NewCluster(t), "n0"),
 	}
 	m.replayed.Store(true)
+	m.credential.ApplyRelayedRevocations(credentials.Identity{Role: credentials.RoleMeta, Name: "m0"}, nil)
 	require.NoError(t, m.checkRevocation(wire.Revocation{Subject: "ada"}))
 	require.ErrorContains(t, m.checkRevocation(wire.Revocation{Subject: "ada", IssuedThrough: time.Now().Add(time.Hour).UnixNano()}), "ahead")
 }

@@ -8,12 +8,15 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z Revocation) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Revocation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.Subject)
 	o = msgp.AppendInt64(o, z.IssuedThrough)
+	o = msgp.AppendString(o, z.Author)
+	o = msgp.AppendString(o, z.Signature)
+	o = msgp.AppendInt64(o, z.AppliedAt)
 	return
 }
 
@@ -42,6 +45,30 @@ func (z *Revocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Author, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Author")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Signature, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signature")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AppliedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AppliedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -55,8 +82,8 @@ func (z *Revocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Revocation) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Subject) + msgp.Int64Size
+func (z *Revocation) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Subject) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Author) + msgp.StringPrefixSize + len(z.Signature) + msgp.Int64Size
 	return
 }
 
@@ -67,10 +94,11 @@ func (z *Revocations) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Revocations)))
 	for za0001 := range z.Revocations {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendString(o, z.Revocations[za0001].Subject)
-		o = msgp.AppendInt64(o, z.Revocations[za0001].IssuedThrough)
+		o, err = z.Revocations[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Revocations", za0001)
+			return
+		}
 	}
 	return
 }
@@ -96,36 +124,10 @@ func (z *Revocations) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Revocations = make([]Revocation, zb0002)
 		}
 		for za0001 := range z.Revocations {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Revocations[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Revocations", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				z.Revocations[za0001].Subject, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Revocations", za0001, "Subject")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Revocations[za0001].IssuedThrough, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Revocations", za0001, "IssuedThrough")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = model.SkipZeroField(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -147,7 +149,7 @@ func (z *Revocations) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Revocations) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Revocations {
-		s += 1 + msgp.StringPrefixSize + len(z.Revocations[za0001].Subject) + msgp.Int64Size
+		s += z.Revocations[za0001].Msgsize()
 	}
 	return
 }

@@ -8,6 +8,7 @@
 //	ca.key            the authority's key and cross-certificate, which no server reads
 //	ca.next.key       the same of an added authority, until it signs
 //	issued.log        the name and issue time of each certificate
+//	revoked.log       the name and latest refused issue time of each revocation, for clients and commands (public)
 //	NAME.pem          the certificate and key of one process, operator, reader or client
 //	NAME.password     a RESP password
 //
@@ -27,6 +28,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // Role is what a certificate permits.
@@ -51,6 +53,7 @@ const (
 	AuthorityFile        = "ca.crt"
 	PasswordDigestsFile  = "passwords.sha256"
 	PasswordFile         = "client.password"
+	RevocationLogFile    = "revoked.log"
 	authorityKeyFile     = "ca.key"
 	nextAuthorityKeyFile = "ca.next.key"
 	issueLogFile         = "issued.log"
@@ -88,14 +91,17 @@ func getIdentity(certificate *x509.Certificate) Identity {
 // Credential is one certificate with its key, and whom it trusts. It is safe for concurrent use.
 type Credential struct {
 	Identity
-	source  fileSource
-	reloads rate.Sometimes
-	policy  atomic.Pointer[Policy]
-	failure atomic.Pointer[string]
+	source     fileSource
+	reloads    rate.Sometimes
+	policy     atomic.Pointer[Policy]
+	failure    atomic.Pointer[string]
+	hasMetPeer atomic.Bool
 
-	// mutex guards observers, and orders the changes of policy.
+	// mutex guards observers and unproven, and orders the changes of policy.
 	mutex     sync.Mutex
 	observers map[*policyObserver]struct{}
+	// unproven holds, by the name of their sender, the relayed revocations that await a second one.
+	unproven map[string][]wire.Revocation
 }
 
 // GetExpiryTime returns the end of the certificate's validity, or of its authority's if that is earlier.
@@ -156,6 +162,10 @@ func loadCredential(source fileSource) (*Credential, error) {
 	credential := &Credential{Identity: getIdentity(loaded.certificate.Leaf), source: source, observers: make(map[*policyObserver]struct{})}
 	credential.failure.Store(new(""))
 	credential.reloads.Interval = ReloadInterval
-	credential.policy.Store(&Policy{loaded, make(map[string]int64)})
+	credential.unproven = make(map[string][]wire.Revocation)
+	credential.policy.Store(&Policy{files: loaded, revocations: make(map[string]int64)})
+	if err := credential.applyRevocationLog(); err != nil {
+		return nil, err
+	}
 	return credential, nil
 }

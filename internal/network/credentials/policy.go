@@ -1,13 +1,12 @@
 package credentials
 
 import (
-	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 var errRetired = errors.New("its authority is retired")
@@ -17,14 +16,18 @@ type Policy struct {
 	*files
 	// revocations maps each wire.Revocation.Subject to its IssuedThrough.
 	revocations map[string]int64
+	// applied has the last revocation of each subject, and each earlier one with an Author.
+	applied []wire.Revocation
+	// lacksRevocations is set while the stored revocations are unreadable, and no other process has replaced them.
+	lacksRevocations bool
 }
 
 // policyObserver learns of each new Policy.
 type policyObserver struct {
 	// notify runs under Credential.mutex, and must not block. previous is nil in the first call.
 	notify func(previous, current *Policy)
-	// peerChains is set for an open connection.
-	peerChains [][]*x509.Certificate
+	// connection is nil unless the observer watches one.
+	connection *openConnection
 }
 
 // GetPolicy returns the current Policy.
@@ -69,36 +72,8 @@ func (p *Policy) CheckPeer(chains [][]*x509.Certificate) error {
 		return fmt.Errorf("the certificate of %s is revoked", getIdentity(chains[0][0]))
 	case !slices.ContainsFunc(chains, isTrusted):
 		return fmt.Errorf("the certificate of %s is refused: %w", getIdentity(chains[0][0]), errRetired)
+	case !getIdentity(chains[0][0]).Role.isProcess():
+		return p.CheckRevocations()
 	}
 	return nil
-}
-
-// WatchPeer takes over conn, whose handshake is complete, and closes it once CheckPeer refuses its peer. A connection
-// to a process outlasts the retirement of its authority: closing them all would drop replicas from their write sets.
-func (c *Credential) WatchPeer(conn *tls.Conn) Conn {
-	chains := conn.ConnectionState().VerifiedChains
-	return Conn{conn, c.addObserver(&policyObserver{peerChains: chains, notify: func(_, current *Policy) {
-		err := current.CheckPeer(chains)
-		if isExempt := errors.Is(err, errRetired) && getIdentity(chains[0][0]).Role.isProcess(); err != nil && !isExempt {
-			go func() { _ = conn.NetConn().Close() }()
-		}
-	}})}
-}
-
-// ListPeerExpiries returns, by name, the earliest expiry of the certificates with role on open connections.
-func (c *Credential) ListPeerExpiries(role Role) map[string]time.Time {
-	c.mutex.Lock()
-	observers := slices.Collect(maps.Keys(c.observers))
-	c.mutex.Unlock()
-	expiries := make(map[string]time.Time)
-	for _, observer := range observers {
-		if len(observer.peerChains) == 0 {
-			continue
-		}
-		peer, expiry := getIdentity(observer.peerChains[0][0]), computeExpiryTime(observer.peerChains)
-		if known, isKnown := expiries[peer.Name]; peer.Role == role && (!isKnown || expiry.Before(known)) {
-			expiries[peer.Name] = expiry
-		}
-	}
-	return expiries
 }

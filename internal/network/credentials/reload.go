@@ -128,9 +128,12 @@ func (s fileSource) checkTruncation(current, next *files) error {
 	return nil
 }
 
-// reloadBeforeDial keeps the credential of a client or a tool current. A server calls Reload itself, off its dials.
-func (c *Credential) reloadBeforeDial() {
+// ReloadIfDue keeps the credential of a client or a tool current. A server calls Reload itself, off its dials.
+func (c *Credential) ReloadIfDue() {
 	if !c.Role.isProcess() {
-		c.reloads.Do(func() { _, _ = c.Reload() }) // The earlier files may still be accepted.
+		c.reloads.Do(func() { // After an error, the earlier files may still be accepted.
+			_ = c.applyRevocationLog()
+			_, _ = c.Reload()
+		})
 	}
 }

@@ -29,32 +29,43 @@ func (p *Policy) HasRevocation(revocation wire.Revocation) bool {
 
 // ListRevocations returns the revocations, sorted by subject.
 func (p *Policy) ListRevocations() []wire.Revocation {
-	revocations := make([]wire.Revocation, 0, len(p.revocations))
-	for _, subject := range slices.Sorted(maps.Keys(p.revocations)) {
-		revocations = append(revocations, wire.Revocation{Subject: subject, IssuedThrough: p.revocations[subject]})
-	}
-	return revocations
+	return slices.SortedStableFunc(slices.Values(p.applied), func(a, b wire.Revocation) int { return strings.Compare(a.Subject, b.Subject) })
 }
 
-// AddRevocations applies revocations. None is ever removed, so processes agree whatever the order in which they learn them.
+// AddRevocations applies revocations that come from a file. None is ever removed.
 func (c *Credential) AddRevocations(revocations ...wire.Revocation) (hasChanged bool) {
-	return c.updatePolicy(func(next *Policy) bool {
-		added := slices.DeleteFunc(slices.Clone(revocations), next.HasRevocation)
-		next.revocations = maps.Clone(next.revocations)
-		for _, revocation := range added {
-			next.revocations[revocation.Subject] = max(next.revocations[revocation.Subject], revocation.IssuedThrough)
+	return c.updatePolicy(func(next *Policy) (hasChanged bool) {
+		for _, revocation := range revocations {
+			hasChanged = next.addRevocation(revocation) || hasChanged
 		}
-		return len(added) > 0
+		return hasChanged
 	})
 }
 
-// FollowRevocations calls send, on another goroutine, with all revocations: now if there is any, and after each change.
+// addRevocation edits a copy of a published Policy, and reports whether that refuses more.
+func (p *Policy) addRevocation(revocation wire.Revocation) bool {
+	if p.HasRevocation(revocation) {
+		return false
+	}
+	p.revocations = maps.Clone(p.revocations)
+	p.revocations[revocation.Subject] = revocation.IssuedThrough
+	p.applied = append(slices.DeleteFunc(slices.Clone(p.applied), func(known wire.Revocation) bool {
+		return known.Subject == revocation.Subject && known.Author == ""
+	}), revocation)
+	return true
+}
+
+// FollowRevocations calls send with all revocations: before it returns if there is any, and on another goroutine after each change.
 func (c *Credential) FollowRevocations(send func([]wire.Revocation)) (stop func()) {
-	return c.addObserver(&policyObserver{notify: func(previous, current *Policy) {
-		if len(current.revocations) > 0 && (previous == nil || !maps.Equal(previous.revocations, current.revocations)) {
+	stop = c.addObserver(&policyObserver{notify: func(previous, current *Policy) {
+		if previous != nil && !maps.Equal(previous.revocations, current.revocations) {
 			go send(current.ListRevocations())
 		}
 	}})
+	if current := c.GetPolicy().ListRevocations(); len(current) > 0 {
+		send(current)
+	}
+	return stop
 }
 
 // IsRefusedBy reports whether revocation covers the credential's own certificate.
@@ -72,7 +83,7 @@ func (c *Credential) CheckOwnCertificate() error {
 
 // DescribeRevocation says what revocation refuses.
 func DescribeRevocation(revocation wire.Revocation) string {
-	if strings.HasPrefix(revocation.Subject, passwordSubjectPrefix) {
+	if IsPasswordRevocation(revocation) {
 		return "the password " + revocation.Subject
 	}
 	return fmt.Sprintf("the certificates of %q issued until %s", revocation.Subject, time.Unix(0, revocation.IssuedThrough).UTC().Format(time.RFC3339))

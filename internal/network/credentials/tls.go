@@ -37,7 +37,7 @@ func (c *Credential) NewServerConfig(clientAuth tls.ClientAuthType) *tls.Config 
 // NewClientConfig returns the configuration of one handshake, which accepts only a process with the role of peer and,
 // unless it is empty, the name of peer.
 func (c *Credential) NewClientConfig(peer Identity) *tls.Config {
-	c.reloadBeforeDial()
+	c.ReloadIfDue()
 	policy := c.GetPolicy()
 	result := newConfig(policy.authorityPool)
 	result.Certificates = []tls.Certificate{policy.certificate}
@@ -45,7 +45,7 @@ func (c *Credential) NewClientConfig(peer Identity) *tls.Config {
 		if actual := GetPeerIdentity(&state); actual.Role != peer.Role || peer.Name != "" && actual.Name != peer.Name {
 			return &tls.CertificateVerificationError{Err: fmt.Errorf("certificate identifies %s, expected %s", actual, peer)}
 		}
-		if err := policy.CheckPeer(state.VerifiedChains); err != nil {
+		if err := c.GetPolicy().CheckPeer(state.VerifiedChains); err != nil {
 			return &tls.CertificateVerificationError{Err: err}
 		}
 		return nil
@@ -63,8 +63,17 @@ func LoadRESPClient(cluster *config.Cluster) (*tls.Config, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
+	revocations, err := readRevocationLog(cluster)
+	if err != nil {
+		return nil, "", err
+	}
+	policy, result := &Policy{files: &files{authorities: authorities}, revocations: map[string]int64{}}, newConfig(newPool(authorities))
+	for _, revocation := range revocations {
+		policy.addRevocation(revocation)
+	}
+	result.VerifyConnection = func(state tls.ConnectionState) error { return policy.CheckPeer(state.VerifiedChains) }
 	password, err := ReadPassword(cluster)
-	return newConfig(newPool(authorities)), password, err
+	return result, password, err
 }
 
 // GetPeerIdentity returns the identity in the peer's verified certificate, or the zero Identity if it sent none.

@@ -1,8 +1,11 @@
 package discovery
 
 import (
+	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -23,7 +26,7 @@ const (
 	// processNodeCount and commandNodeCount are the numbers of nodes that one search asks. Every process may search at once.
 	processNodeCount = 2
 	commandNodeCount = 8
-	maxListSize      = 64 << 10
+	maxAnswerSize    = 16 << 20
 )
 
 // ServeHTTP answers api.PathMemberList.
@@ -46,11 +49,16 @@ func (d *Directory) SearchWhileLeaderless(ctx context.Context, hasLeader func() 
 
 // Search asks the members and some nodes for their lists. It returns when they have answered, after SearchInterval, or when ctx ends.
 func (d *Directory) Search(ctx context.Context) {
-	roles := d.pickNodes(commandNodeCount)
+	d.askProcesses(ctx, d.pickProcesses(commandNodeCount))
+}
+
+// pickProcesses adds the members to the result of pickNodes.
+func (d *Directory) pickProcesses(nodeCount int) map[string]credentials.Role {
+	roles := d.pickNodes(nodeCount)
 	for _, member := range d.ListEndpoints() {
 		roles[member.Address] = credentials.RoleMeta
 	}
-	d.askProcesses(ctx, roles)
+	return roles
 }
 
 // pickNodes returns the argument of askProcesses for at most count random nodes of the cluster file.
@@ -75,27 +83,47 @@ func (d *Directory) askProcesses(ctx context.Context, roles map[string]credentia
 
 // fetchList returns nil unless the process at address answers with a list.
 func (d *Directory) fetchList(ctx context.Context, address string, role credentials.Role) (list *model.MemberList) {
+	if _, err := d.CallProcess(ctx, address, d.newTLSConfig(role), api.PathMemberList, nil, &list); err != nil {
+		return nil
+	}
+	return list
+}
+
+// newTLSConfig returns nil if the cluster has no credentials.
+func (d *Directory) newTLSConfig(role credentials.Role) *tls.Config {
+	if d.credential == nil {
+		return nil
+	}
+	return d.credential.NewClientConfig(credentials.Identity{Role: role})
+}
+
+// CallProcess posts parameters to path on a new connection, with TLS unless tlsConfig is nil, and decodes the answer into result.
+func (d *Directory) CallProcess(ctx context.Context, address string, tlsConfig *tls.Config, path string, parameters, result any) (*tls.ConnectionState, error) {
 	scheme, transport := "http://", &http.Transport{
-		DisableKeepAlives: true, TLSHandshakeTimeout: SearchInterval,
+		DisableKeepAlives: true, TLSHandshakeTimeout: SearchInterval, TLSClientConfig: tlsConfig,
 		DialContext: func(context.Context, string, string) (net.Conn, error) {
 			return resolver.System.DialTCP(ctx, &net.Dialer{}, address)
 		},
 	}
-	if d.credential != nil {
-		scheme, transport.TLSClientConfig = "https://", d.credential.NewClientConfig(credentials.Identity{Role: role})
+	if tlsConfig != nil {
+		scheme = "https://"
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+address+api.PathMemberList, nil)
+	var body []byte
+	if parameters != nil {
+		body, _ = json.Marshal(parameters) // No caller has a value that can fail.
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+address+path, bytes.NewReader(body))
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	request.Header.Set(api.ClusterHeader, d.cluster.ID)
 	response, err := transport.RoundTrip(request)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK || json.NewDecoder(io.LimitReader(response.Body, maxListSize)).Decode(&list) != nil {
-		return nil
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s answers %s with HTTP status %d", address, path, response.StatusCode)
 	}
-	return list
+	return response.TLS, json.NewDecoder(io.LimitReader(response.Body, maxAnswerSize)).Decode(result)
 }

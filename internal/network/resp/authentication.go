@@ -26,6 +26,8 @@ func handleAuth(c *connection, arguments [][]byte) ([]byte, error) {
 		return nil, errors.New("ERR AUTH was called with a password, but this server has none configured")
 	case credential != nil && !credential.AcceptsPassword(arguments[len(arguments)-1]):
 		return nil, errors.New("WRONGPASS invalid password")
+	case credential != nil && credential.GetPolicy().CheckRevocations() != nil:
+		return nil, fmt.Errorf("TRYAGAIN %w", credentials.ErrLostRevocations)
 	}
 	c.authenticated, c.passwordDigest, c.passwordPolicy = true, credentials.HashPassword(arguments[len(arguments)-1]), nil
 	if credential != nil {

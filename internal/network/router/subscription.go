@@ -11,6 +11,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/discovery"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
@@ -89,7 +90,13 @@ func startSubscription(router *Router) {
 		subscription.directory = discovery.NewDirectory(router.cluster, router.endpoint.Credential)
 		go subscription.directory.SearchWhileLeaderless(router.ctx, subscription.hasLeader)
 	}
-	go subscription.directory.FollowEndpoints(router.ctx, subscription.followMember)
+	go func() {
+		if credential := router.endpoint.Credential; credential != nil && credential.Role == credentials.RoleClient {
+			subscription.directory.FetchRevocations(router.ctx)
+			go subscription.directory.FollowRevocations(router.ctx)
+		}
+		subscription.directory.FollowEndpoints(router.ctx, subscription.followMember)
+	}()
 }
 
 func (s *subscription) hasLeader() bool {

@@ -24,19 +24,20 @@ var channelRoles = map[Channel]struct {
 }
 
 // authenticateListener runs the dialer's side of TLS. It returns the connection to use or, with an error, to close.
-func (e *Endpoint) authenticateListener(plain net.Conn, sent hello) (net.Conn, error) {
+func (e *Endpoint) authenticateListener(plain net.Conn, address string, sent hello) (net.Conn, error) {
 	peer := credentials.Identity{Role: channelRoles[sent.channel].listener, Name: sent.receiver}
 	var buffer *recordBuffer
 	if sent.channel == ChannelBulk {
 		buffer = &recordBuffer{Conn: plain}
 		plain = buffer
 	}
-	secured := tls.Client(plain, e.Credential.NewClientConfig(peer))
+	config := e.Credential.NewClientConfig(peer)
+	secured := tls.Client(plain, config)
 	echoed, err := readHello(secured)
 	if err == nil && echoed != sent {
 		err = fmt.Errorf("%w: listener received hello %+v, dialer sent %+v", ErrMismatch, echoed, sent)
 	}
-	var conn net.Conn = e.Credential.WatchPeer(secured)
+	var conn net.Conn = e.Credential.WatchListener(secured, address, config)
 	if buffer != nil {
 		conn = batchingConn{conn, buffer}
 	}

@@ -99,7 +99,7 @@ func (e *Endpoint) openConn(ctx context.Context, peerName, address string, chann
 	conn = plain
 	remote, err := exchangeHellos(plain, local)
 	if err == nil && local.usesTLS {
-		conn, err = e.authenticateListener(plain, local)
+		conn, err = e.authenticateListener(plain, address, local)
 	}
 	if !stop() {
 		err = context.Cause(ctx)

@@ -15,6 +15,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
@@ -96,12 +98,14 @@ type Client struct {
 	cluster    *config.Cluster
 	credential *credentials.Credential
 	directory  *discovery.Directory
+	// revocationFetches paces the requests for the revocations, in a command that lasts.
+	revocationFetches *rate.Sometimes
 	// transport reaches the members, and nodeTransport the nodes.
 	transport, nodeTransport *http.Transport
 }
 
 // OpenClient is NewClient with the operator or reader credential in credentialFile, if the cluster has
-// credentials. An empty credentialFile selects the cluster's default operator.
+// credentials. An empty credentialFile selects the cluster's default operator. It asks the processes for their revocations.
 func OpenClient(cluster *config.Cluster, credentialFile string) (*Client, error) {
 	credential, err := credentials.Load(cluster, credentialFile, credentials.RoleOperator, credentials.RoleReader)
 	if err != nil {
@@ -113,6 +117,8 @@ func OpenClient(cluster *config.Cluster, credentialFile string) (*Client, error)
 		client.directory = discovery.NewDirectory(cluster, credential)
 		client.transport.DialTLSContext = newTLSDial(credential, credentials.RoleMeta, client.ElectionTimeout)
 		client.nodeTransport.DialTLSContext = newTLSDial(credential, credentials.RoleNode, nodeDialTimeout)
+		client.revocationFetches = &rate.Sometimes{Interval: discovery.RevocationInterval}
+		client.revocationFetches.Do(func() { client.directory.FetchRevocations(context.Background()) })
 	}
 	return client, nil
 }
@@ -140,7 +146,7 @@ func newTLSDial(credential *credentials.Credential, role credentials.Role, timeo
 			_ = plain.Close()
 			return nil, err
 		}
-		return secured, nil
+		return credential.WatchPeer(secured), nil
 	}
 }
 
@@ -281,6 +287,10 @@ func (c *Client) newRequest(ctx context.Context, address, path string, body []by
 	scheme := "http://"
 	if c.CredentialName != "" {
 		scheme = "https://"
+	}
+	if c.credential != nil {
+		c.credential.ReloadIfDue()
+		c.revocationFetches.Do(func() { go c.directory.FetchRevocations(context.WithoutCancel(ctx)) })
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+address+path, bytes.NewReader(body))
 	if err != nil {

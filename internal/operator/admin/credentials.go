@@ -49,6 +49,9 @@ func (c *Client) ListCredentialReports(ctx context.Context) []CredentialReport {
 // Revoke sends revocation to every member, and every node of the cluster file, once. Those without an Error have stored it.
 func (c *Client) Revoke(ctx context.Context, revocation wire.Revocation) []CredentialReport {
 	c.SearchMembers(ctx, memberReportTimeout)
+	if c.credential != nil {
+		revocation = c.credential.SignRevocation(revocation)
+	}
 	return c.collectCredentialReports(ctx, c.directory.ListMembers(), c.cluster.Nodes, PathRevoke, api.Request{Revocation: revocation})
 }
 

@@ -15,12 +15,20 @@ import (
 
 var errNoCredentials = errors.New("the cluster file has no credentials field")
 
+const rotationAdvice = `Redis libraries cannot learn of this, and would send their password to whoever has that key. If it may have leaked:
+  1. Copy %s to the credentials directory of every operator and Go client.
+  2. Rotate the authority: salvor authority add, then switch, then retire. Load the last ca.crt into every Redis client.
+  3. Replace their passwords: salvor issue password NAME, and salvor revoke for the earlier one.
+`
+
 // revokeResult is the JSON of `salvor revoke`.
 type revokeResult struct {
 	Revoked     wire.Revocation `json:"revoked"`
 	StoredCount int             `json:"stored_count"`
 	// Unconfirmed lists the processes that have not said that they stored it.
 	Unconfirmed []admin.CredentialReport `json:"unconfirmed"`
+	// NeedsRotation is set for a node or a member, whose certificate stock Redis clients trust until the authority is rotated.
+	NeedsRotation bool `json:"needs_rotation"`
 }
 
 func newRevokeCommand() *cobra.Command {
@@ -59,11 +67,20 @@ func revokeCredential(o operation, keepsCurrent bool) error {
 		printRows(o.ErrOrStderr(), reports, maxListedRows, formatReportError)
 		return fmt.Errorf("no process has confirmed the revocation; %s", formatReportError(reports[0]))
 	}
+	if !credentials.IsPasswordRevocation(revocation) {
+		result.NeedsRotation = credentials.IsServerRevocation(o.client.GetCluster(), revocation)
+		if err := credentials.LogRevocation(o.cluster, revocation); err != nil {
+			fmt.Fprintf(o.ErrOrStderr(), "warning: commands learn of the revocation only from the processes: %v\n", err)
+		}
+	}
 	return printResult(o.Command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "Revoked %s on %d of %d processes.\n", credentials.DescribeRevocation(revocation), result.StoredCount, len(reports))
 		if len(result.Unconfirmed) > 0 {
 			fmt.Fprintln(output, "The others apply it when they connect to one of those:")
 			printRows(output, result.Unconfirmed, maxListedRows, formatReportError)
+		}
+		if result.NeedsRotation {
+			fmt.Fprintf(output, rotationAdvice, credentials.RevocationLogFile)
 		}
 	})
 }

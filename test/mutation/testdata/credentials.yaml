@@ -1,7 +1,7 @@
 - name: revocation_closes_open_connections
-  file: network/credentials/policy.go
-  text: 'err != nil && !isExempt'
-  replacement: 'isExempt'
+  file: network/credentials/open_connections.go
+  text: 'go closeIfRefused()'
+  replacement: ''
   package: server
   test: TestRevocationEndsOpenConnections
 - name: revoked_password_ends_connection
