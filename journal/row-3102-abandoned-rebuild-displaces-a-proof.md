@@ -11,6 +11,6 @@ as if they were down, and no approval is needed.
 
 **Test.** `TestAbandonedForcedRebuildDoesNotDisplaceAProvenOne`.
 
-**Open.** The returning node still halts the service, although its entry was never confirmed. To know that, the leader would have to hear almost every node first. The test marks it as row 2402.
+The halt itself was [row 2402](row-2402-entry-of-an-abandoned-rebuild.md).
 
 **Cost.** One more case in which a rebuild needs `--keep`.

@@ -13,6 +13,7 @@ import (
 //
 //   - A disk has an entry that a service has committed, that the log lacks, and on which a write may depend: it is known to be
 //     confirmed, or is not of an earlier epoch. A forced rebuild whose reports cover its branch excuses it, unless its epoch is higher.
+//     The entries of a higher epoch must be confirmed, or unconfirmed_epochs.go must fail to show that they are not.
 //   - The nodes that have accepted a higher epoch are a confirmation quorum, or the others are none. Fewer only dispute the log.
 //
 // An entry that this leader has committed and not applied is in the log. A disk of another bootstrap is refused, and not compared.
@@ -49,7 +50,7 @@ func (r *Registrar) checkDisk(connection leadership.Connection, disk model.DiskR
 	switch {
 	case r.IsHalted():
 		return false
-	case disk.Epoch.IsAfter(lineage.GetEpoch()):
+	case disk.Epoch.IsAfter(lineage.GetEpoch()) && (r.State.Roster == nil || disk.Confirmed.Epoch.IsAfter(lineage.GetEpoch())):
 		r.haltService(connection.Name, &model.LogContradiction{HigherEpoch: disk.Epoch})
 		return false
 	case lineage.IsEmpty() && !accepted.IsZero():
@@ -59,14 +60,14 @@ func (r *Registrar) checkDisk(connection leadership.Connection, disk model.DiskR
 		r.haltService(connection.Name, &model.LogContradiction{Missing: disk.Newest})
 		return false
 	case lineage.IsEmpty() || lineage.ContainsDisk(disk):
-		return r.notePromise(connection.Name, accepted)
+		return r.notePromise(connection.Name, accepted, disk.Epoch)
 	}
 	check := r.diskChecks[connection.Name]
 	if check == nil || check.disk != disk || check.connection != connection.ID {
 		check = &diskCheck{connection: connection.ID, disk: disk, taskID: r.operations.NewReplyID()}
 		r.diskChecks[connection.Name] = check
 	} else if check.repeatMessage == nil {
-		return r.notePromise(connection.Name, accepted)
+		return r.notePromise(connection.Name, accepted, disk.Epoch)
 	}
 	check.repeatMessage = repeatMessage
 	r.Driver.SendNode(connection.ID, &wire.Task{ID: check.taskID, Kind: wire.TaskReadLineage})
@@ -82,7 +83,7 @@ func (r *Registrar) FinishDiskCheck(connection leadership.Connection, reply *wir
 	if reply.Lineage.GetEpoch() != check.disk.LineageEnd.Epoch {
 		return // The message is outdated: the node has since replaced the lineage that showed its fork.
 	}
-	if found := r.State.Lineage.FindContradiction(check.disk, reply.Lineage); found != nil {
+	if found := r.State.Lineage.FindContradiction(omitUnconfirmedEpoch(check.disk, reply.Lineage, r.State.Lineage.GetEpoch()), reply.Lineage); found != nil {
 		r.haltService(connection.Name, found)
 		return
 	}

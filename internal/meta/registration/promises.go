@@ -17,7 +17,9 @@ import (
 //  2. The second starts the reserved epoch, which the node accepts.
 
 // notePromise records the highest epoch that the named node has accepted, and reports whether the node accepts this service.
-func (r *Registrar) notePromise(name string, epoch model.ServiceEpoch) (isAccepted bool) {
+// entryEpoch is the highest epoch of which its disk has an entry.
+func (r *Registrar) notePromise(name string, epoch, entryEpoch model.ServiceEpoch) (isAccepted bool) {
+	r.noteUnconfirmedEpoch(name, entryEpoch)
 	if isAccepted = !epoch.IsAfter(r.State.Lineage.GetEpoch()); isAccepted {
 		delete(r.promises, name)
 	} else if r.promises[name] != epoch {
@@ -43,6 +45,9 @@ func (r *Registrar) AdvanceEpoch() {
 	if len(r.promises) > 0 && r.isFenced() {
 		name := slices.Min(slices.Collect(maps.Keys(r.promises)))
 		r.haltService(name, &model.LogContradiction{HigherEpoch: r.promises[name]})
+		return
+	}
+	if !r.checkUnconfirmedEpochs() {
 		return
 	}
 	reserved := r.State.Lineage.GetReservedEpoch()

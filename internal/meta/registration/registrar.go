@@ -43,8 +43,10 @@ type Registrar struct {
 	refusalAlarms map[model.NodeID]refusalAlarm
 	// diskChecks holds, by name, the last comparison with a disk that has revisions outside the lineage.
 	diskChecks map[string]*diskCheck
-	// promises holds, by name, the epochs above the log's that nodes have accepted without any entry.
+	// promises holds, by name, the epochs above the log's that nodes have accepted without any confirmed entry.
 	promises map[string]model.ServiceEpoch
+	// unconfirmedSince holds, for each node in promises that has an entry of such an epoch, when this leader learned of it.
+	unconfirmedSince map[string]time.Duration
 }
 
 func NewRegistrar(
@@ -56,7 +58,7 @@ func NewRegistrar(
 		View: view, proposals: proposals, nodes: nodes, outbox: outbox, partitions: partitions, operations: operations,
 		definitions: definitions, commits: commits, marks: marks, scheduler: scheduler, bootstrapper: bootstrapper,
 		diskChecks: map[string]*diskCheck{}, challenges: map[model.NodeID]challenge{}, refusalAlarms: map[model.NodeID]refusalAlarm{},
-		promises: map[string]model.ServiceEpoch{},
+		promises: map[string]model.ServiceEpoch{}, unconfirmedSince: map[string]time.Duration{},
 	}
 }
 

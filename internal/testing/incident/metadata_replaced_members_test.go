@@ -83,6 +83,9 @@ func TestRebuildKeepsTheWritesOfReplacedMembersBeforeAnApproval(t *testing.T) {
 			s.Run(time.Second)
 			s.killNodes(s.a, s.b)
 		}
+		if !isWiped { // Without b, the members cannot tell that the forced rebuild was never confirmed.
+			s.haltMetadata(restoreVariant{}, s.b)
+		}
 		s.haltMetadata(restoreVariant{isWiped: isWiped})
 		s.requireProvenRebuild()
 		s.repeatRebuild() // It refuses the runs that the halted members have registered.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -140,9 +139,7 @@ func TestAbandonedForcedRebuildDoesNotDisplaceAProvenOne(t *testing.T) {
 		s.requireProvenRebuild(lone)
 		s.waitUntil("the partition has a server", func() bool { return s.getServer() != nil })
 		writes = append(writes, s.putKey(s.newKey(0)))
-		lone.Start()
-		s.Run(observationPeriod)
-		knownbug.ExpectSymptom(s.t, 2402, s.IsHalted(), "an entry that was never confirmed halts the service")
+		s.loseMetadata()
 		for _, request := range []api.MetaRebuildRequest{{}, {Force: true}} {
 			_, err := s.RunMetaRebuild(request)
 			require.ErrorContains(s.t, err, "--keep "+getName(lone))

@@ -69,7 +69,7 @@
   text: 'disk.Epoch = disk.GetEntryEpoch()'
   replacement: ''
   package: testing/incident
-  test: TestEpochOfAnInterruptedRebuildHaltsNothing
+  test: TestPromiseWithoutAnEntryNeedsOnlyAQuorumOfOtherNodes
 - name: disputed_leader_assigns_nothing
   file: meta/commit/holders.go
   text: 'if p.IsDisputed() {'
