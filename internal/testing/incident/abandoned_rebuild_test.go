@@ -145,6 +145,7 @@ func TestPromiseWithoutAnEntryNeedsOnlyAQuorumOfOtherNodes(t *testing.T) {
 		epoch.Number++
 		s.requestDump(s.c, epoch)
 		s.Release()
+		s.ElectLeader()
 		s.requireNever(2*s.Config.Settings.IsolationTimeout, "a halt", s.IsHalted)
 		require.True(s.t, s.GetState().Applied.Epoch.IsAfter(epoch))
 	})
