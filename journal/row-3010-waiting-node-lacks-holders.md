@@ -6,8 +6,7 @@ Found by an independent test of default marks under power cuts.
 
 **Cause.** The interval between two searches for holders grows to 5 s, also while there is no peer to find. The opening of a partition did not shorten it.
 
-**Fix.** After a search without any peer, the first peer brings the next search forward to half a second.
+**Fix.** After a search that had fewer peers than the node needs holders, each further peer brings the next search forward to half a second.
+A first version did that only for a node without any peer. An independent test of it showed the same delay if two nodes wait together.
 
-**Test.** `TestNodeThatHasWaitedForItsPeersGetsHoldersWithinASecond`.
-
-**Open.** An independent test of this fix showed the same delay if two nodes wait together, since each then has one peer. No fix was tried for that.
+**Tests.** `TestNodeThatHasWaitedForItsPeersGetsHoldersWithinASecond`, `TestNodesThatHaveWaitedTogetherGetAllHoldersWithinASecond`.

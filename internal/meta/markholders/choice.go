@@ -82,7 +82,8 @@ func (t *Tracker) planHolders(now time.Duration, node model.NodeID, suspects []m
 		plan.searchedRun, plan.searchedLimit, plan.heldDownUntil = run, limit, make(map[model.RunID]time.Duration)
 		plan.searchAt, plan.changedAt = 0, now
 	}
-	if plan.lackedPeers && plan.searchAt > now+holderSearchDelay && len(t.listPeers(node, 1)) > 0 {
+	if plan.searchedPeerCount < plan.expectedCount && plan.searchAt > now+holderSearchDelay &&
+		len(t.listPeers(node, plan.searchedPeerCount+1)) > plan.searchedPeerCount {
 		plan.searchAt, plan.changedAt = now+holderSearchDelay, now
 	}
 	hasLaggard := slices.ContainsFunc(holders, func(holder model.MarkHolder) bool { return t.isLagging(now, holder.Member.Node) })
@@ -97,7 +98,8 @@ func (t *Tracker) planHolders(now time.Duration, node model.NodeID, suspects []m
 		}
 	case now < plan.searchedAt+t.scaleByNodeCount(minSearchIntervalPerNode) && plan.searchAt != 0:
 	case plan.isEnabled && (now >= plan.searchAt || now >= plan.changedAt+holderSearchDelay && hasLaggard):
-		plan.expectedCount, plan.lackedPeers = t.getHolderCount(node, limit), limit > 0 && len(t.listPeers(node, 1)) == 0
+		plan.expectedCount = t.getHolderCount(node, limit)
+		plan.searchedPeerCount = len(t.listPeers(node, plan.expectedCount))
 		holders = t.chooseHolders(now, node, holders, plan.expectedCount)
 		interval := min((now-plan.changedAt)/holderSearchAgeDivisor, maxHolderSearchInterval)
 		if len(holders) >= plan.expectedCount {

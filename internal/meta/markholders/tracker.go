@@ -56,8 +56,8 @@ type nodeState struct {
 	proposed *metastate.HolderChange
 	// expectedCount is the number of holders that the last search aimed for.
 	expectedCount int
-	// lackedPeers is set if the node was in no open write set at the last search.
-	lackedPeers bool
+	// searchedPeerCount is the number of the node's peers at the last search. It is exact below expectedCount.
+	searchedPeerCount int
 	// searchAt is the time of the next search for further or better holders. It is valid for searchedRun and searchedLimit.
 	searchAt      time.Duration
 	searchedAt    time.Duration

@@ -294,6 +294,8 @@ func TestInterruptedRestoreContinues(t *testing.T) {
 		s.Run(time.Duration(s.seed%4) * 30 * time.Millisecond)
 		interrupt(s, restorer)
 		s.Run(5 * time.Second)
+		s.waitUntilHealthy()
+		s.Run(observationPeriod) // The alarm of a failed upload lasts until its next attempt, about 1 s after the store has returned.
 		s.verifyLosslessRecovery()
 	})
 }
