@@ -43,12 +43,16 @@ func requireCleanedUp(t *testing.T, directory string) {
 	}
 }
 
+func shrinkScenario(scenario *Scenario) {
+	scenario.Cluster.Nodes, scenario.Cluster.Racks, scenario.Cluster.Partitions = 5, 5, 40
+	scenario.Load.Rate, scenario.Load.KeyCount = 1000, 4000
+}
+
 // baseDiskLatency is added to each disk operation of a small drill, so that its faults also strike during syncs.
 const baseDiskLatency = 2 * time.Millisecond
 
 func runSmallDrill(ctx context.Context, t *testing.T, scenario *Scenario, executable string, progress io.Writer) (*Report, error) {
-	scenario.Cluster.Nodes, scenario.Cluster.Racks, scenario.Cluster.Partitions = 5, 5, 40
-	scenario.Load.Rate, scenario.Load.KeyCount = 1000, 4000
+	shrinkScenario(scenario)
 	scenario.Steps = slices.Insert(scenario.Steps, 0, step{Limit: &limitStep{Targets: targets{local.TargetAll}, DiskLatency: new(baseDiskLatency)}})
 	return runDrill(ctx, t, scenario, executable, progress)
 }

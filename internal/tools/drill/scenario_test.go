@@ -53,7 +53,9 @@ func TestInvalidScenarioNamesTheCause(t *testing.T) {
 func TestUnknownTargetIsRefusedBeforeAnyProcessStarts(t *testing.T) {
 	for _, last := range []string{"kill: [n5]", "isolate: {targets: [n0], from: [R1]}", "start: {targets: [later]}"} {
 		text := "\ufeffsteps:\r\n- select: {name: earlier}\r\n\r\n- kill: [earlier, leader]\r\n- " + last + "\r\n- select: {name: later}"
-		_, err := runSmallDrill(t.Context(), t, parseTestScenario(t, text), "missing-executable", t.Output())
+		scenario := parseTestScenario(t, text)
+		shrinkScenario(scenario)
+		_, err := runDrill(t.Context(), t, scenario, "missing-executable", t.Output())
 		require.ErrorContains(t, err, "test:5: steps[2]: unknown target")
 	}
 }
