@@ -150,7 +150,9 @@ func (h *Holder) Tick(now time.Duration, mayHold bool) {
 		h.addMaintenance(func() error { return h.store.runWrite(h.store.storeReserve) })
 	case now >= h.scrubAt:
 		h.scrubAt = now + scrubInterval
-		h.addMaintenance(h.store.scrubSegments)
+		if h.addMaintenance(h.store.scrubSegments); mayHold {
+			h.addMaintenance(h.store.repairCatalog)
+		}
 	}
 }
 

@@ -142,31 +142,36 @@ func (s *store) readEntries(revisions []model.Revision) (entries []model.HeldEnt
 	var contentLocation frameLocation
 	for size := 0; len(revisions) > 0 && size < maxReplySize; revisions = revisions[1:] {
 		location, found := s.index.entries[revisions[0]]
-		if !found {
-			return nil, fmt.Errorf("the node holds no entry %d of term %d", revisions[0].Index, revisions[0].Term)
-		}
-		if location != contentLocation {
+		if found && location != contentLocation {
 			if content, err = s.readBatch(location); err != nil {
 				return nil, err
 			}
 			contentLocation = location
 		}
-		entry := content.Entries[slices.IndexFunc(content.Entries, func(entry model.HeldEntry) bool { return entry.Revision == revisions[0] })]
+		index := -1
+		if found { // The listing may have seen a frame whose write had failed, and which is now overwritten.
+			index = slices.IndexFunc(content.Entries, func(entry model.HeldEntry) bool { return entry.Revision == revisions[0] })
+		}
+		if index < 0 {
+			return nil, fmt.Errorf("the node holds no entry %d of term %d", revisions[0].Index, revisions[0].Term)
+		}
+		entry := content.Entries[index]
 		entries, size = append(entries, entry), size+entry.Msgsize()
 	}
 	return entries, nil
 }
 
 func (s *store) readChunk(key chunkKey) (*model.SnapshotChunk, error) {
-	location, found := s.index.chunks[key]
-	if !found {
-		return nil, fmt.Errorf("the node holds no chunk at offset %d of the snapshot at index %d", key.offset, key.snapshot.Revision.Index)
+	if location, found := s.index.chunks[key]; found {
+		content, err := s.readBatch(location)
+		if err != nil {
+			return nil, err
+		}
+		if index := slices.IndexFunc(content.Chunks, func(chunk model.SnapshotChunk) bool { return chunkKey{chunk.Snapshot, chunk.Offset} == key }); index >= 0 {
+			return &content.Chunks[index], nil
+		}
 	}
-	content, err := s.readBatch(location)
-	if err != nil {
-		return nil, err
-	}
-	return &content.Chunks[slices.IndexFunc(content.Chunks, func(chunk model.SnapshotChunk) bool { return chunkKey{chunk.Snapshot, chunk.Offset} == key })], nil
+	return nil, fmt.Errorf("the node holds no chunk at offset %d of the snapshot at index %d", key.offset, key.snapshot.Revision.Index)
 }
 
 func (s *store) answerRead(request *wire.HeldLogRequest) *wire.HeldLogReply {

@@ -61,7 +61,7 @@ func openStore(options Options) (*store, error) {
 	data, isDegraded, err := vfs.ReadMirrored(s.fileSystem, catalogFile)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return s, nil
+		err = s.checkMissingCatalog()
 	case errors.Is(err, vfs.ErrCorrupt):
 		s.noteLoss(err.Error())
 		return s, nil
@@ -79,6 +79,31 @@ func openStore(options Options) (*store, error) {
 		return nil, fmt.Errorf("read the directory %s: %w", Directory, err)
 	}
 	return s, nil
+}
+
+// checkMissingCatalog notes a loss if the first segment file has had a frame, which a catalog always precedes.
+func (s *store) checkMissingCatalog() error {
+	if _, err := s.fileSystem.Stat(formatSegmentName(0)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	sectors, _, err := s.readSectors(segment{}, 0, 2*vfs.SectorSize)
+	if slices.ContainsFunc(sectors.data, func(value byte) bool { return value != 0 }) {
+		s.noteLoss(fmt.Sprintf("%s is missing, and %s has data", catalogFile, formatSegmentName(0)))
+	}
+	return err
+}
+
+// repairCatalog rewrites a catalog file that is missing or damaged. The next run would otherwise lose every segment.
+func (s *store) repairCatalog() error {
+	if len(s.catalog.Segments) == 0 {
+		return nil
+	}
+	_, isDegraded, err := vfs.ReadMirrored(s.fileSystem, catalogFile)
+	if !isDegraded && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, vfs.ErrCorrupt) {
+		return err
+	}
+	s.isCatalogSynced = false
+	return s.runWrite(s.storeCatalog)
 }
 
 func (s *store) getLastSegment() *segment {

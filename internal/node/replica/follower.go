@@ -69,13 +69,14 @@ func (r *Replica) sendAck() {
 	if r.env.IsUnconfirmed {
 		ack.Prepared = min(ack.Prepared, follower.acknowledged)
 	}
+	follower.acknowledged = ack.Prepared
 	if r.installer.LacksSpaceForMerge() {
 		ack.Prepared = 0
 	}
 	r.installer.ReportOffers(&ack)
 	outbox := r.env.GetOutbox(follower.primary.Node, 0)
 	outbox.Acks = append(outbox.Acks, ack)
-	follower.next, follower.pending, follower.acknowledged = wire.Ack{Check: ack.Check}, false, r.prepared
+	follower.next, follower.pending = wire.Ack{Check: ack.Check}, false
 }
 
 // HandlePrepare accepts a message from the run that holds the primary role under this replica's ballot (I3).
