@@ -78,6 +78,11 @@ func (a *Archiver) getCheckpointUrgency(s *stream) urgency {
 // startCheckpoint uploads the tables of the replica's checkpoint that the store lacks, and then its manifest.
 func (a *Archiver) startCheckpoint(s *stream, finish func(error)) {
 	state, partition, manifest, ballot := &s.checkpoints, s.replica.GetPartition(), s.replica.GetManifest(), s.writer.Ballot
+	if !s.replica.GetRecord().IsValid(manifest.Position, manifest.Position.Decree) {
+		s.replica.RequestCheckpoint()
+		finish(fmt.Errorf("the checkpoint of partition %d precedes a pruned approval, so the upload waits for a flush", partition))
+		return
+	}
 	startCount, syncGeneration := s.startCount, s.sync.generation
 	state.unpin = a.env.Tables.PinManifest(partition, manifest)
 	a.uploadTables(s, manifest.Files, func(err error) {

@@ -220,8 +220,8 @@ const (
 // acceptDonation uses the part of a donation that belongs to the sealed history.
 func (r *Replica) acceptDonation(from model.NodeID, reply *wire.EntryReply) donationOutcome {
 	assembly := r.assembly
-	// A valid end of the donor's log also proves the entries whose own seals were pruned.
-	isDonorValid := reply.Last.Decree > 0 && r.record.IsValid(reply.Last, reply.Committed)
+	// A valid end of the donor's log also proves the entries whose own seals were pruned. The archive has clipped its objects itself.
+	isDonorValid := from == model.ArchiveNode || reply.Last.Decree > 0 && r.record.IsValid(reply.Last, reply.Committed)
 	isValid := func(position model.Position) bool {
 		return r.record.IsValid(position, reply.Committed) || isDonorValid && !r.record.IsVoid(position)
 	}

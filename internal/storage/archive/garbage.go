@@ -130,5 +130,6 @@ func (h *history) isRecordNeeded(key recordKey, cutoff int64) bool {
 	isReplaced := slices.ContainsFunc(h.records, func(later keyedObject[recordKey]) bool {
 		return later.key.Ballot > key.Ballot && later.StoredAt <= cutoff
 	})
-	return !isReplaced || slices.ContainsFunc(h.extents, func(used extent) bool { return used.chunk != nil && used.run == key.Run })
+	isSealSource := slices.ContainsFunc(h.sealSources, func(source recordKey) bool { return compareRecordKeys(source, key) == 0 })
+	return !isReplaced || isSealSource || slices.ContainsFunc(h.extents, func(used extent) bool { return used.chunk != nil && used.run == key.Run })
 }

@@ -168,7 +168,7 @@ func (b *historyBuilder) applyCursor(header *LogHeader, batch batchKey) {
 		return
 	}
 	cursor := header.Cursors[index]
-	bound, _ := b.record.GetDecreeBound(cursor.Ballot)
+	bound, _ := b.clipRecord.GetDecreeBound(cursor.Ballot)
 	b.cursorDecree = max(b.cursorDecree, min(cursor.Decree, bound))
 	if header.CompleteAt != 0 {
 		b.statedEnds = append(b.statedEnds, statedEnd{order, cursor.Decree, header.CompleteAt, min(cursor.Decree, bound), timeOrder})

@@ -37,6 +37,9 @@ type listing struct {
 	objects   []Object
 	// record is nil only if the partition has no record, segment or checkpoint.
 	record *model.Record
+	// clipRecord is record with its pruned seals, as far as the records sealSources have them.
+	clipRecord  *model.Record
+	sealSources []recordKey
 	// records and checkpoints are oldest first, and segments is in the order of after.
 	records     []keyedObject[recordKey]
 	checkpoints []keyedObject[checkpointKey]
@@ -73,6 +76,8 @@ func (a *Archive) readListing(partition model.PartitionID, known *model.Record) 
 	slices.SortStableFunc(l.records, func(a, b keyedObject[recordKey]) int { return compareRecordKeys(a.key, b.key) })
 	if err := l.readNewestRecord(); err != nil {
 		return nil, err
+	} else if err := l.readPrunedSeals(); err != nil {
+		return nil, err
 	}
 	for _, segment := range selectObjects[segmentKey](objects) {
 		if err := l.checkWriter(segment.key.WriterBallot); err != nil {
@@ -85,7 +90,7 @@ func (a *Archive) readListing(partition model.PartitionID, known *model.Record) 
 		if err := l.checkWriter(checkpoint.key.WriterBallot); err != nil {
 			return nil, err
 		}
-		if position := checkpoint.key.Position; l.record.IsValid(position, position.Decree) {
+		if position := checkpoint.key.Position; l.clipRecord.IsValid(position, position.Decree) {
 			l.checkpoints = append(l.checkpoints, checkpoint)
 		}
 	}
@@ -143,7 +148,7 @@ func clipEnd(record *model.Record, after model.Decree, last model.Position) (end
 // appendClipped appends the part of whole that belongs to the partition's history, if any.
 func (l *listing) appendClipped(extents []extent, whole extent) []extent {
 	var hasValidEntries bool
-	if whole.last, hasValidEntries = clipEnd(l.record, whole.after, whole.last); !hasValidEntries {
+	if whole.last, hasValidEntries = clipEnd(l.clipRecord, whole.after, whole.last); !hasValidEntries {
 		return extents
 	}
 	return append(extents, whole)

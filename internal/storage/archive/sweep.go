@@ -53,7 +53,7 @@ func (a *Archive) readCoverage(sweep *Sweep, partition model.PartitionID) (*cove
 			result.spans = append(result.spans, model.DecreeRange{First: segment.after + 1, Last: segment.last.Decree})
 		}
 	}
-	result.record, result.readExpiredDecree = l.record, sync.OnceValues(func() (model.Decree, error) {
+	result.record, result.readExpiredDecree = l.clipRecord, sync.OnceValues(func() (model.Decree, error) {
 		if len(l.checkpoints) == 0 {
 			return 0, nil
 		}

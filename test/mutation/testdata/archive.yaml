@@ -6,7 +6,7 @@
   test: TestUncommittedEntryIsNeverArchived
 - name: archive_clipped_by_seals
   file: storage/archive/listing.go
-  text: 'clipEnd(l.record, whole.after, whole.last)'
+  text: 'clipEnd(l.clipRecord, whole.after, whole.last)'
   replacement: 'whole.last, true'
   package: testing/incident
   test: TestAbandonedHistoryNeverReturnsFromTheArchive
