@@ -40,6 +40,8 @@ type QuarantinedWrite struct {
 	// ValueBelow is nonzero if the write has kept or extended a value, and no write from that decree on is known to have
 	// assigned it. Only the writes that follow an approval have it.
 	ValueBelow model.Decree `json:"value_below,omitempty"`
+	// SharedPrefix is set for a record of a checkpoint whose transaction had further keys.
+	SharedPrefix model.SharedPrefix `json:"shared_prefix,omitempty"`
 	// Type and Length describe a collection. Its elements have its Incarnation; those with another are obsolete.
 	Type        string       `json:"type,omitempty"`
 	Length      int64        `json:"length,omitempty"`
@@ -71,6 +73,14 @@ func (w *QuarantinedWrite) IsOwnedRecord() bool {
 	return w.Operation == OperationElement || w.Operation == OperationElementDelete || w.Operation == OperationOutcome
 }
 
+// MayShareTransaction reports whether the transaction of the record may have had another key in one of ranges.
+func (w *QuarantinedWrite) MayShareTransaction(ranges []KeyRange) bool {
+	return w.SharedPrefix != 0 && slices.ContainsFunc(ranges, func(keys KeyRange) bool {
+		prefix := w.Key[:min(int(w.SharedPrefix)-1, len(w.Key))]
+		return bytes.HasPrefix(keys.Start, prefix) || model.KeyRange{Start: keys.Start, End: keys.End}.Contains(prefix)
+	})
+}
+
 // DescribeWrite converts a client's write, or a record of a checkpoint. damaged lists, in order, the decrees whose values are lost.
 func DescribeWrite(entry *model.Entry, damaged []model.Decree) (write QuarantinedWrite, err error) {
 	write = QuarantinedWrite{Operation: OperationSet, Key: entry.Key, Value: entry.Value}
@@ -92,7 +102,7 @@ func DescribeWrite(entry *model.Entry, damaged []model.Decree) (write Quarantine
 }
 
 func describeOperation(operation model.Operation) QuarantinedWrite {
-	write := QuarantinedWrite{Operation: OperationSet, Key: operation.Key, Value: operation.Value, ExpiresAt: operation.ExpiresAt}
+	write := QuarantinedWrite{Operation: OperationSet, Key: operation.Key, Value: operation.Value, ExpiresAt: operation.ExpiresAt, SharedPrefix: operation.SharedPrefix}
 	if assignment := operation.Inheritance.Value; assignment.HasFlag(model.AssignmentIsBound) {
 		write.ValueBelow = 1
 	} else if assignment != 0 {

@@ -148,12 +148,24 @@ func (r *runner) executeCommands(write *Write, response *wire.Response) bool {
 	return true
 }
 
+// findSharedPrefix covers the written keys and the scope of an idempotency ID. The keys of an import's batch are independent.
+func (r *runner) findSharedPrefix(write *Write) model.SharedPrefix {
+	if r.request.Import != nil {
+		return 0
+	}
+	keys := r.view.AppendChangedKeys(make([][]byte, 0, 8))
+	if r.hasIdempotencyID(write) {
+		keys = append(keys, write.Entry.Key)
+	}
+	return model.NewSharedPrefix(keys)
+}
+
 // finishTransaction makes the entry of a run that counts, unless it has no operation.
 func (r *runner) finishTransaction(write *Write, result *Result) Outcome {
 	r.keys, r.content = resetBuffer(r.keys), model.AppendSized(resetBuffer(r.content), write.Entry.Value)
-	outcome := OutcomeDelete
+	outcome, prefix := OutcomeDelete, r.findSharedPrefix(write)
 	r.view.VisitOperations(func(operation model.Operation, isUserKey bool) {
-		if isUserKey {
+		if operation.SharedPrefix = prefix; isUserKey {
 			r.keys = model.AppendSized(r.keys, operation.Key)
 		}
 		if operation.Type == model.TypeElement {
@@ -178,6 +190,7 @@ func (r *runner) finishTransaction(write *Write, result *Result) Outcome {
 		return refuseTransaction(result, wire.StatusInvalid, "a query has a command that writes")
 	case r.hasIdempotencyID(write):
 		outcome := r.newOutcome(write.Entry.Key, hashCommands(&r.request), r.replies)
+		outcome.SharedPrefix = prefix
 		r.content = outcome.Append(r.content, nil)
 	}
 	size := len(r.keys) + len(r.content) + len(r.replies)
@@ -199,7 +212,8 @@ func setHeaderExpiry(entry *model.Entry, valueType model.ValueType, inheritance 
 	if entry.ExpiresAt != 0 {
 		arguments = [][]byte{[]byte("PEXPIREAT"), entry.Key, strconv.AppendInt(nil, int64(entry.ExpiresAt), 10)}
 	}
-	operation := model.Operation{Key: entry.Key, Value: entry.Value, ExpiresAt: entry.ExpiresAt, Type: valueType, Inheritance: inheritance}
+	operation := model.Operation{Key: entry.Key, Value: entry.Value, ExpiresAt: entry.ExpiresAt, Type: valueType}
+	operation.Inheritance = inheritance
 	request := model.Append(nil, &model.Transaction{Commands: [][][]byte{arguments}})
 	entry.Kind, entry.Key, entry.Value, entry.ExpiresAt = model.EntryTransaction, model.AppendSized(nil, entry.Key), operation.Append(model.AppendSized(nil, request), nil), 0
 }

@@ -1,7 +1,5 @@
 package model
 
-import "encoding/binary"
-
 //msgp:ignore Assignment Inheritance
 
 // Assignment identifies the write that has given a key or an element its value or its expiry. 0 stands for the write of the record
@@ -40,34 +38,5 @@ func (a Assignment) AddFlag(flag Assignment) Assignment {
 }
 
 // Inheritance names the earlier writes on which a record builds: an increment keeps a value and an expiry from before it, and so
-// supersedes no lost write of either. It is zero before the partition's first approved loss, and needs InheritanceVersion.
+// supersedes no lost write of either. It is zero before the partition's first approved loss, and needs AnnotationVersion.
 type Inheritance struct{ Value, Expiry Assignment }
-
-// InheritanceFlag is set in the stored ValueType of an operation or a table record whose expiry is followed by an Inheritance.
-const InheritanceFlag = 0x80
-
-// AppendRecordPrefix appends the type, the expiry and any inheritance of a table record.
-func (i Inheritance) AppendRecordPrefix(buffer []byte, valueType ValueType, expiresAt ClusterTime) []byte {
-	return i.append(binary.AppendUvarint(append(buffer, i.encodeType(valueType)), uint64(expiresAt)))
-}
-
-func (i Inheritance) encodeType(valueType ValueType) byte {
-	if i == (Inheritance{}) {
-		return byte(valueType)
-	}
-	return byte(valueType) | InheritanceFlag
-}
-
-func (i Inheritance) append(buffer []byte) []byte {
-	if i == (Inheritance{}) {
-		return buffer
-	}
-	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(i.Value)), uint64(i.Expiry))
-}
-
-// CutInheritance returns the Inheritance at the start of input. rest is nil if it is truncated.
-func CutInheritance(input []byte) (inheritance Inheritance, rest []byte) {
-	value, rest := cutNumber(input)
-	expiry, rest := cutNumber(rest)
-	return Inheritance{Assignment(value), Assignment(expiry)}, rest
-}

@@ -17,14 +17,14 @@ import (
 //	+----------+-----+--------+---+-------+     +----------+-----+--------+------------+--------+
 //
 // The second form has a value that is a part of the encoded Transaction. The operations on elements follow that on their header.
-// With InheritanceFlag in the Type, the two numbers of an Inheritance follow the expiry.
+// Any Annotations follow the expiry.
 
 // Operation is the new state of one table key. With TypeNone it is a delete.
 type Operation struct {
-	Key, Value  []byte
-	ExpiresAt   ClusterTime
-	Type        ValueType
-	Inheritance Inheritance
+	Key, Value []byte
+	ExpiresAt  ClusterTime
+	Type       ValueType
+	Annotations
 }
 
 var errInvalidOperations = errors.New("its keys or operations are truncated, or have an unknown type")
@@ -52,7 +52,7 @@ func FindOffset(whole, part []byte) (offset int, isFound bool) {
 
 // Append appends the encoding of o to buffer, for an entry with the encoded transaction request.
 func (o *Operation) Append(buffer, request []byte) []byte {
-	buffer = o.Inheritance.append(binary.AppendUvarint(AppendSized(append(buffer, o.Inheritance.encodeType(o.Type)), o.Key), uint64(o.ExpiresAt)))
+	buffer = o.AppendNumbers(binary.AppendUvarint(AppendSized(append(buffer, o.EncodeType(o.Type)), o.Key), uint64(o.ExpiresAt)))
 	if offset, isShared := FindOffset(request, o.Value); isShared {
 		return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(offset)+1), uint64(len(o.Value)))
 	}
@@ -69,16 +69,13 @@ func cutNumber(input []byte) (number uint64, rest []byte) {
 }
 
 func cutOperation(input, request []byte) (operation Operation, rest []byte, isValid bool) {
-	if len(input) == 0 || ValueType(input[0]&^InheritanceFlag) > TypeOutcome {
+	if len(input) == 0 || DecodeType(input[0]) > TypeOutcome {
 		return Operation{}, nil, false
 	}
-	operation.Type = ValueType(input[0] &^ InheritanceFlag)
+	operation.Type = DecodeType(input[0])
 	operation.Key, rest, _ = cutSized(input[1:])
 	expiresAt, rest := cutNumber(rest)
-	if input[0]&InheritanceFlag != 0 {
-		operation.Inheritance, rest = CutInheritance(rest)
-	}
-	start, rest := cutNumber(rest)
+	start, rest := cutNumber(operation.CutNumbers(input[0], rest))
 	if operation.ExpiresAt = ClusterTime(expiresAt); start == 0 {
 		operation.Value, rest, isValid = cutSized(rest)
 		return operation, rest, isValid
@@ -173,9 +170,9 @@ func (e *Entry) IsPlainWrite() bool {
 // express it, and otherwise has a copy of the operation's bytes.
 func NewOperationEntry(operation Operation) Entry {
 	switch {
-	case operation.Type == TypeNone:
+	case operation.Type == TypeNone && operation.IsZero():
 		return Entry{Kind: EntryDelete, Key: operation.Key}
-	case operation.Type == TypeString && operation.Inheritance == Inheritance{}:
+	case operation.Type == TypeString && operation.IsZero():
 		return Entry{Kind: EntrySet, Key: operation.Key, Value: operation.Value, ExpiresAt: operation.ExpiresAt}
 	default:
 		return Entry{Kind: EntryTransaction, Key: AppendSized(nil, GetOwner(operation.Key)), Value: operation.Append(AppendSized(nil, nil), nil)}

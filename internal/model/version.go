@@ -31,8 +31,8 @@ const (
 	TransactionVersion ClusterVersion = 5
 	// BulkVersion permits wire.OperationExport, Transaction.Import and CollectionHeader.ImportTag. It equals TransactionVersion.
 	BulkVersion = TransactionVersion
-	// InheritanceVersion permits an Inheritance in an operation and in a table record. It equals TransactionVersion.
-	InheritanceVersion = TransactionVersion
+	// AnnotationVersion permits Annotations in an operation and in a table record. It equals TransactionVersion.
+	AnnotationVersion = TransactionVersion
 	// ReturnedSizeLimitVersion permits wire.Options.ReturnedSizeLimit.
 	ReturnedSizeLimitVersion ClusterVersion = 4
 	// SealedEndsVersion permits wire.SealedEnds, and its content in a batch.

@@ -44,7 +44,7 @@ const (
 	// VerdictWrongType accompanies StatusInvalid if the request needs the value of a string, and the key is a collection.
 	VerdictWrongType
 	// VerdictInherited answers ConditionUnchanged if the later writes of the key may have kept a value or an expiry from before them.
-	// It needs model.InheritanceVersion.
+	// It needs model.AnnotationVersion.
 	VerdictInherited
 )
 

@@ -199,6 +199,16 @@ func (t *Transaction) CountRead(count, size int) {
 	}
 }
 
+// AppendChangedKeys appends the users' keys that the run has written to keys.
+func (t *Transaction) AppendChangedKeys(keys [][]byte) [][]byte {
+	for _, key := range t.keys {
+		if key.isChanged {
+			keys = append(keys, key.name)
+		}
+	}
+	return keys
+}
+
 // VisitOperations calls visit with each put and delete of the run, which is valid only during the call. The operation on a user's
 // key precedes those on its elements.
 func (t *Transaction) VisitOperations(visit func(operation model.Operation, isUserKey bool)) {
@@ -216,8 +226,8 @@ func (t *Transaction) VisitOperations(visit func(operation model.Operation, isUs
 		for _, change := range key.changes {
 			t.arena = append(append(t.arena[:start], key.collection.Prefix...), change.Name...)
 			if !change.isDeleted {
-				inheritance := model.Inheritance{Value: change.assignment}
-				visit(model.Operation{Key: t.takeArena(start), Value: change.Value, Type: model.TypeElement, Inheritance: inheritance}, false)
+				annotations := model.Annotations{Inheritance: model.Inheritance{Value: change.assignment}}
+				visit(model.Operation{Key: t.takeArena(start), Value: change.Value, Type: model.TypeElement, Annotations: annotations}, false)
 			} else if !key.isNew() || t.mayPrecedeReplay() {
 				visit(model.Operation{Key: t.takeArena(start)}, false)
 			}

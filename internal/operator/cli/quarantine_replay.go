@@ -50,6 +50,8 @@ The exit code is 1 if a write needs a review, or a node is unreachable.`
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "report what a replay would do, and write nothing")
 	command.Flags().BoolVar(&options.CommittedOnly, "committed-only", false,
 		"skip each key whose newest lost write was in flight, although that write may have been acknowledged")
+	command.Flags().BoolVar(&options.AppliesPartialTransactions, "partial-transactions", false,
+		"apply the readable keys of each transaction that may have had another key in a lost block of a quarantined checkpoint")
 	return command
 }
 

@@ -12,7 +12,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
@@ -231,14 +230,6 @@ func TestTransactionInALostBlockIsSentFromAnotherItemOrListed(t *testing.T) {
 		f.addModelItem(history, test.other)
 		require.Equal(t, test.expected, f.listCopyStates(t), name)
 	}
-}
-
-// One transaction has written k0 and k1, and only one checkpoint has it.
-func TestTransactionWithAKeyInTheOnlyCopyOfALostBlock(t *testing.T) {
-	f := newFixture(map[string]version{})
-	f.addTables(11, 1, map[string]version{"k0": {"lost", 11}})
-	f.pages["0t"].Omitted = []api.KeyRange{{Start: api.Text("k1"), End: api.Text("k1")}}
-	knownbug.ExpectSymptom(t, 3303, slices.Equal([]string{"11 [k0]"}, f.listCopyStates(t)), "the readable part of the transaction is sent")
 }
 
 // A further disk may have the hidden write, and its record then has the effect of both.

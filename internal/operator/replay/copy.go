@@ -44,8 +44,10 @@ func isNumber(value []byte) bool {
 }
 
 // readOwnedRecords stores the lost collections and outcomes of c. It adds their keys to r.orderedKeys, with each string that
-// may be a counter or shares its decree with another record. keysByDecree has a key of each decree in the checkpoints so far.
+// may be a counter or shares its decree with another record, even one in a lost block.
+// keysByDecree has a key of each decree in the checkpoints so far.
 func (r *lossReplay) readOwnedRecords(ctx context.Context, c *lostCheckpoint, keysByDecree map[model.Decree]string) error {
+	var sharing []api.QuarantinedWrite
 	for cursor := []byte{wire.CursorTables}; len(cursor) > 0 && cursor[0] == wire.CursorTables; {
 		page, err := r.readPage(ctx, c.QuarantineItem, cursor)
 		if err != nil {
@@ -73,11 +75,19 @@ func (r *lossReplay) readOwnedRecords(ctx context.Context, c *lostCheckpoint, ke
 			if !isLost || record.TableDecree == 0 && c.stored[key] == nil {
 				continue
 			}
+			if record.SharedPrefix != 0 && !record.IsOwnedRecord() {
+				sharing = append(sharing, api.QuarantinedWrite{Key: record.Key, SharedPrefix: record.SharedPrefix})
+			}
 			if other, isShared := keysByDecree[record.TableDecree]; isShared && other != key {
 				r.orderedKeys[other], r.orderedKeys[key] = true, true
 			} else if keysByDecree[record.TableDecree] = key; c.stored[key] != nil || isNumber(record.Value) {
 				r.orderedKeys[key] = true
 			}
+		}
+	}
+	for _, record := range sharing {
+		if record.MayShareTransaction(c.omitted) {
+			r.orderedKeys[string(record.Key)] = true
 		}
 	}
 	return nil
@@ -134,6 +144,9 @@ func (b copyBuilder) getCopy(record *api.QuarantinedWrite) *lostTransaction {
 		t.withholdTransaction(model.ReplayLookup, OutcomeUndecidable, "the checkpoint has no decree for one of its records")
 	} else if api.ContainsKey(b.checkpoint.omitted, record.Key) {
 		t.withholdTransaction(model.ReplayLookup, OutcomeDamaged, "a part of one of its keys is in a lost block of the checkpoint")
+	} else if !b.AppliesPartialTransactions && record.MayShareTransaction(b.checkpoint.omitted) {
+		t.withholdTransaction(model.ReplayLookup, OutcomeDamaged,
+			"it had several keys, and one may be in a lost block of the checkpoint; --partial-transactions applies the others")
 	} else if stored := b.checkpoint.stored[string(record.Key)]; stored != nil && stored.record.IsImporting {
 		t.withholdTransaction(model.ReplayLookup, OutcomeUndecidable, "an import had not finished one of its collections; run the import again")
 	}

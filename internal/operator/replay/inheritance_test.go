@@ -89,7 +89,7 @@ func TestPlainExpiryStaysPlainBeforeALossAndBeforeTheUpgrade(t *testing.T) {
 	p := newTestPartition(t)
 	defer p.cluster.Close()
 	p.runScript("SET k old, PEXPIREAT k 8000")
-	p.version = model.InheritanceVersion - 1
+	p.version = model.AnnotationVersion - 1
 	p.loseWrites("SET k new", false)
 	p.runScript("PEXPIREAT k 9000, PERSIST k, PERSIST k, SET k last KEEPTTL")
 	for _, entry := range p.entries {

@@ -108,6 +108,8 @@ type Options struct {
 	MissingReports        *api.MissingReports
 	Items                 []api.QuarantineItem
 	DryRun, CommittedOnly bool
+	// AppliesPartialTransactions applies what a checkpoint has of a transaction, even if a lost block may have another of its keys.
+	AppliesPartialTransactions bool
 	// HasTransactions is set from model.TransactionVersion on. Each checkpoint is then read twice.
 	HasTransactions bool
 	// Report receives each result. Its error ends the replay.

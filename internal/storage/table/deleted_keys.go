@@ -101,7 +101,7 @@ func (s *Store) NewDeletion(
 func (m *Merge) applyAction(r *record) bool {
 	action := m.selectAction(r.key, r.decree)
 	if action == RecordDeleted {
-		r.deleted, r.value, r.expiresAt, r.inheritance = true, nil, 0, model.Inheritance{}
+		r.deleted, r.value, r.expiresAt, r.annotations = true, nil, 0, model.Annotations{}
 	}
 	return action != RecordOmitted
 }

@@ -35,6 +35,6 @@
 //
 // A record's header is the sstable's sequence number, which is its decree, and its kind: SET, DEL, or SETWITHDEL for a
 // value that starts with an expiry of 8 bytes. A record that is no string has the kind MERGE, and its value starts with its
-// model.ValueType and with its expiry as a uvarint. So has any record with a model.Inheritance, which follows the expiry. Its type has
-// model.InheritanceFlag, and is model.TypeNone if the record has expired.
+// model.ValueType and with its expiry as a uvarint. So has any record with model.Annotations, which follow the expiry. A delete
+// then has model.TypeNone.
 package table

@@ -75,7 +75,7 @@ func (s *Store) findVersion(partition model.PartitionID, manifest *model.Manifes
 	version := NewAbsentVersion(manifest)
 	err := s.findRecord(partition, manifest, newLookupKey(key, nearby), mode, func(file *model.TableFile, newest record) {
 		version.Decree, version.IsDecreeBound = cmp.Or(newest.decree, newest.decreeBound, file.Through.Decree, manifest.Position.Decree), newest.decree == 0
-		if version.Exists, version.Inheritance = !newest.deleted, newest.inheritance; version.Exists {
+		if version.Exists, version.Inheritance = !newest.deleted, newest.annotations.Inheritance; version.Exists {
 			version.Value, version.ExpiresAt, version.Type = slices.Clip(newest.value), newest.expiresAt, newest.valueType
 			if mode != readCached || int64(len(newest.value)) < file.BlockSize { // A small value must not keep its block alive.
 				version.Value = append([]byte{}, newest.value...)

@@ -35,25 +35,25 @@ type record struct {
 	decreeBound model.Decree
 	// expiresAt is 0 for a delete, and for a set without an expiry.
 	expiresAt model.ClusterTime
-	// inheritance is zero in a delete, unless that replaces an expired record.
-	inheritance model.Inheritance
+	// annotations outlasts the expiry of a set.
+	annotations model.Annotations
 }
 
 func convertOperation(operation *model.Operation, decree model.Decree) record {
 	return record{
 		key: operation.Key, value: operation.Value, deleted: operation.Type == model.TypeNone, valueType: operation.Type,
-		decree: decree, expiresAt: operation.ExpiresAt, inheritance: operation.Inheritance,
+		decree: decree, expiresAt: operation.ExpiresAt, annotations: operation.Annotations,
 	}
 }
 
 // cloneOperation returns an operation that has the effect of r, and a copy of its bytes.
 func (r *record) cloneOperation() model.Operation {
 	if r.deleted {
-		return model.Operation{Key: slices.Clone(r.key)}
+		return model.Operation{Key: slices.Clone(r.key), Annotations: r.annotations}
 	}
 	content := append(append(make([]byte, 0, len(r.key)+len(r.value)), r.key...), r.value...)
 	return model.Operation{
-		Key: content[:len(r.key):len(r.key)], Value: content[len(r.key):], ExpiresAt: r.expiresAt, Type: r.valueType, Inheritance: r.inheritance,
+		Key: content[:len(r.key):len(r.key)], Value: content[len(r.key):], ExpiresAt: r.expiresAt, Type: r.valueType, Annotations: r.annotations,
 	}
 }
 
@@ -82,14 +82,14 @@ func encodeRecord(r *record, storedKey []byte, format uint8) (sstable.InternalKe
 		sequence = pebble.SeqNum(r.decree)
 	}
 	kind, value := sstable.InternalKeyKindSet, r.value
-	switch hasInheritance := r.inheritance != (model.Inheritance{}); {
-	case r.deleted && hasInheritance:
-		kind, value = kindTypedSet, r.inheritance.AppendRecordPrefix(nil, model.TypeNone, 0)
+	switch {
+	case r.deleted && !r.annotations.IsZero():
+		kind, value = kindTypedSet, r.annotations.AppendNumbers([]byte{r.annotations.EncodeType(model.TypeNone), 0})
 	case r.deleted:
 		kind, value = sstable.InternalKeyKindDelete, nil
-	case r.valueType > model.TypeString || hasInheritance:
-		value = r.inheritance.AppendRecordPrefix(make([]byte, 0, 1+binary.MaxVarintLen64+len(value)), r.valueType, r.expiresAt)
-		kind, value = kindTypedSet, append(value, r.value...)
+	case r.valueType > model.TypeString || !r.annotations.IsZero():
+		value = append(make([]byte, 0, 1+binary.MaxVarintLen64+len(value)), r.annotations.EncodeType(r.valueType))
+		kind, value = kindTypedSet, append(r.annotations.AppendNumbers(binary.AppendUvarint(value, uint64(r.expiresAt))), r.value...)
 	case r.expiresAt != 0:
 		kind, value = kindExpiringSet, append(binary.LittleEndian.AppendUint64(nil, uint64(r.expiresAt)), value...)
 	}
@@ -115,17 +115,14 @@ func (r *record) decode(key *sstable.InternalKey, value []byte) error {
 }
 
 func (r *record) decodeTypedValue(stored []byte) (isValid bool) {
-	if len(stored) == 0 || model.ValueType(stored[0]) <= model.TypeString || model.ValueType(stored[0]&^model.InheritanceFlag) > model.TypeOutcome {
+	if len(stored) == 0 || model.ValueType(stored[0]) <= model.TypeString || model.DecodeType(stored[0]) > model.TypeOutcome {
 		return false
 	}
 	expiresAt, size := binary.Uvarint(stored[1:])
 	if size <= 0 {
 		return false
 	}
-	r.valueType, r.expiresAt, r.value = model.ValueType(stored[0]&^model.InheritanceFlag), model.ClusterTime(expiresAt), stored[1+size:]
-	if stored[0]&model.InheritanceFlag != 0 {
-		r.inheritance, r.value = model.CutInheritance(r.value)
-		r.deleted = r.valueType == model.TypeNone
-	}
+	r.valueType, r.expiresAt, r.value = model.DecodeType(stored[0]), model.ClusterTime(expiresAt), r.annotations.CutNumbers(stored[0], stored[1+size:])
+	r.deleted = r.valueType == model.TypeNone
 	return r.value != nil
 }

@@ -12,25 +12,25 @@
   test: TestOnlyAnAssignmentSupersedesALostWrite
 - name: plain_expiry_inherits
   file: kv/write.go
-  text: 'operation.Inheritance = inheritance'
-  replacement: ''
+  text: 'converted := model.NewOperationEntry(operation)'
+  replacement: 'converted := model.NewOperationEntry(entry.GetOperation(0))'
   package: operator/replay
   test: TestOnlyAnAssignmentSupersedesALostWrite
 - name: inheritance_awaits_the_upgrade
   file: kv/write.go
-  text: ' || !m.log.HasVersion(model.InheritanceVersion)'
+  text: ' || !m.log.HasVersion(model.AnnotationVersion)'
   replacement: ''
   package: operator/replay
   test: TestPlainExpiryStaysPlainBeforeALossAndBeforeTheUpgrade
 - name: table_keeps_the_inheritance
   file: storage/table/record.go
-  text: 'expiresAt: operation.ExpiresAt, inheritance: operation.Inheritance,'
+  text: 'expiresAt: operation.ExpiresAt, annotations: operation.Annotations,'
   replacement: 'expiresAt: operation.ExpiresAt,'
   package: operator/replay
   test: TestOnlyAnAssignmentSupersedesALostWrite
 - name: expired_record_keeps_the_inheritance
   file: storage/table/record.go
-  text: 'case r.deleted && hasInheritance:'
+  text: 'case r.deleted && !r.annotations.IsZero():'
   replacement: 'case false:'
   package: operator/replay
   test: TestOnlyAnAssignmentSupersedesALostWrite

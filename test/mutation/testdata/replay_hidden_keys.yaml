@@ -1,0 +1,24 @@
+- name: record_names_the_prefix_of_its_transaction
+  file: kv/transaction.go
+  text: 'return model.NewSharedPrefix(keys)'
+  replacement: 'return 0 * model.NewSharedPrefix(keys)'
+  package: operator/replay
+  test: TestTransactionWithAKeyInTheOnlyCopyOfALostBlock
+- name: prefix_covers_the_idempotency_id
+  file: kv/transaction.go
+  text: 'keys = append(keys, write.Entry.Key)'
+  replacement: ''
+  package: operator/replay
+  test: TestTransactionWithAKeyInTheOnlyCopyOfALostBlock
+- name: replay_withholds_a_transaction_with_a_hidden_key
+  file: operator/replay/copy.go
+  text: '!b.AppliesPartialTransactions &&'
+  replacement: 'false &&'
+  package: operator/replay
+  test: TestTransactionWithAKeyInTheOnlyCopyOfALostBlock
+- name: string_with_a_hidden_sibling_is_no_plain_write
+  file: operator/replay/copy.go
+  text: 'r.orderedKeys[string(record.Key)] = true'
+  replacement: ''
+  package: operator/replay
+  test: TestTransactionWithAKeyInTheOnlyCopyOfALostBlock
