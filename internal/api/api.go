@@ -55,6 +55,8 @@ type Request struct {
 	Operator  string             `json:"operator,omitempty"`
 	// CheckedPartitions has the tables of these partitions read for a brief diagnosis of the whole cluster.
 	CheckedPartitions []model.PartitionID `json:"checked_partitions,omitempty"`
+	// LookupID, unless it is 0, excludes the reads of CheckedPartitions that precede the first request with it.
+	LookupID uint64 `json:"lookup_id,omitempty,string"`
 	// TaskID is random and nonzero. Requests with one TaskID poll one task.
 	TaskID  uint64        `json:"task_id,omitempty"`
 	Node    string        `json:"node,omitempty"`

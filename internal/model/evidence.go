@@ -81,6 +81,8 @@ type AwaitedCopy struct {
 // has every lost block.
 type TableVerification struct {
 	TotalBytes, VerifiedBytes int64
+	// FinishedLookups has the ID of each key lookup since whose first request the copy has read every table.
+	FinishedLookups []uint64
 }
 
 // GetPrepared returns the position of the last entry, damaged or not.

@@ -120,10 +120,11 @@ func (z *Evidence) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Tables == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendInt64(o, z.Tables.TotalBytes)
-		o = msgp.AppendInt64(o, z.Tables.VerifiedBytes)
+		o, err = z.Tables.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tables")
+			return
+		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Awaited)))
 	for za0004 := range z.Awaited {
@@ -346,70 +347,44 @@ func (z *Evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Tables == nil {
 				z.Tables = new(TableVerification)
 			}
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Tables.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tables")
 				return
-			}
-			for zb0011 > 0 {
-				z.Tables.TotalBytes, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Tables", "TotalBytes")
-					return
-				}
-				if zb0011--; zb0011 == 0 {
-					break
-				}
-				z.Tables.VerifiedBytes, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Tables", "VerifiedBytes")
-					return
-				}
-				if zb0011--; zb0011 == 0 {
-					break
-				}
-				for ; zb0011 > 0; zb0011-- {
-					bts, err = SkipZeroField(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0012 uint32
-		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Awaited")
 			return
 		}
-		if cap(z.Awaited) >= int(zb0012) {
-			z.Awaited = (z.Awaited)[:zb0012]
+		if cap(z.Awaited) >= int(zb0011) {
+			z.Awaited = (z.Awaited)[:zb0011]
 		} else {
-			z.Awaited = make([]AwaitedCopy, zb0012)
+			z.Awaited = make([]AwaitedCopy, zb0011)
 		}
 		for za0004 := range z.Awaited {
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Awaited", za0004)
 				return
 			}
-			for zb0013 > 0 {
+			for zb0012 > 0 {
 				{
-					var zb0014 uint32
-					zb0014, bts, err = msgp.ReadUint32Bytes(bts)
+					var zb0013 uint32
+					zb0013, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Awaited", za0004, "Node")
 						return
 					}
-					z.Awaited[za0004].Node = NodeID(zb0014)
+					z.Awaited[za0004].Node = NodeID(zb0013)
 				}
-				if zb0013--; zb0013 == 0 {
+				if zb0012--; zb0012 == 0 {
 					break
 				}
 				z.Awaited[za0004].Cause, bts, err = msgp.ReadStringBytes(bts)
@@ -417,10 +392,10 @@ func (z *Evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Awaited", za0004, "Cause")
 					return
 				}
-				if zb0013--; zb0013 == 0 {
+				if zb0012--; zb0012 == 0 {
 					break
 				}
-				for ; zb0013 > 0; zb0013-- {
+				for ; zb0012 > 0; zb0012-- {
 					bts, err = SkipZeroField(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -470,7 +445,7 @@ func (z *Evidence) Msgsize() (s int) {
 	if z.Tables == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Int64Size + msgp.Int64Size
+		s += z.Tables.Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0004 := range z.Awaited {
@@ -639,12 +614,16 @@ func (z *Span) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z TableVerification) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *TableVerification) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.TotalBytes)
 	o = msgp.AppendInt64(o, z.VerifiedBytes)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedLookups)))
+	for za0001 := range z.FinishedLookups {
+		o = msgp.AppendUint64(o, z.FinishedLookups[za0001])
+	}
 	return
 }
 
@@ -673,6 +652,27 @@ func (z *TableVerification) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FinishedLookups")
+			return
+		}
+		if cap(z.FinishedLookups) >= int(zb0002) {
+			z.FinishedLookups = (z.FinishedLookups)[:zb0002]
+		} else {
+			z.FinishedLookups = make([]uint64, zb0002)
+		}
+		for za0001 := range z.FinishedLookups {
+			z.FinishedLookups[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FinishedLookups", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -686,8 +686,8 @@ func (z *TableVerification) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z TableVerification) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size
+func (z *TableVerification) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.FinishedLookups) * (msgp.Uint64Size))
 	return
 }
 

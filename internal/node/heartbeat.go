@@ -105,7 +105,7 @@ func (n *Node) HandleMetaMessage(message wire.Message) {
 	case *wire.DeletionReply:
 		n.getOrEmptyReplica(message.Query.Partition).GetDeletions().HandleReply(message)
 	case *wire.VerifyTables:
-		n.getTableVerifier().RequestPartitions(message.Partitions, message.IsUrgent)
+		n.getTableVerifier().RequestPartitions(message.Partitions, message.IsUrgent, message.LookupID)
 	}
 }
 

@@ -51,7 +51,7 @@ func (s *metaServer) newAdminHandler() http.Handler {
 	})
 	handleAdmin(mux, s, api.PathDiagnose, func(leader *meta.Leader, request *api.Request, done func(api.Diagnosis, error)) {
 		if len(request.CheckedPartitions) > 0 {
-			leader.DiagnoseWithTables(request.CheckedPartitions, done)
+			leader.DiagnoseWithTables(request.CheckedPartitions, request.LookupID, done)
 		} else if request.Brief {
 			leader.DiagnoseBriefly(request.Partition, done)
 		} else {

@@ -10,4 +10,6 @@ type VerifyTables struct {
 	Partitions []model.PartitionID
 	// IsUrgent puts Partitions ahead of the node's other partitions.
 	IsUrgent bool
+	// LookupID, unless it is 0, identifies a key lookup, for which no earlier read counts. It needs model.LookupIDVersion.
+	LookupID uint64
 }

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *VerifyTables) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Partitions)))
 	for za0001 := range z.Partitions {
 		o, err = z.Partitions[za0001].MarshalMsg(o)
@@ -21,6 +21,7 @@ func (z *VerifyTables) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsUrgent)
+	o = msgp.AppendUint64(o, z.LookupID)
 	return
 }
 
@@ -62,6 +63,14 @@ func (z *VerifyTables) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LookupID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LookupID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -80,6 +89,6 @@ func (z *VerifyTables) Msgsize() (s int) {
 	for za0001 := range z.Partitions {
 		s += z.Partitions[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint64Size
 	return
 }

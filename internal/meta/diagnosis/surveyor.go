@@ -241,11 +241,11 @@ func (s *Surveyor) addUnreportedPartitions(listed []model.PartitionID) []model.P
 // DiagnoseBriefly is Diagnose without the drop histories, which are half of its size.
 func (s *Surveyor) DiagnoseBriefly(partition *model.PartitionID, done func(api.Diagnosis, error)) {
 	s.RequestTableVerification(partition)
-	s.surveyAndDescribe(partition, nil, done)
+	s.surveyAndDescribe(partition, nil, 0, done)
 }
 
 // surveyAndDescribe is DiagnoseBriefly without a request to read tables. The diagnosis has a TableCheck if checked, which is sorted, has elements.
-func (s *Surveyor) surveyAndDescribe(partition *model.PartitionID, checked []model.PartitionID, done func(api.Diagnosis, error)) {
+func (s *Surveyor) surveyAndDescribe(partition *model.PartitionID, checked []model.PartitionID, lookupID uint64, done func(api.Diagnosis, error)) {
 	listed := s.ListDiagnosedPartitions(partition)
 	surveyed := listed
 	if partition == nil {
@@ -258,7 +258,7 @@ func (s *Surveyor) surveyAndDescribe(partition *model.PartitionID, checked []mod
 			Unconfirmed: s.commits.ExplainUnconfirmedWrites(partition),
 		}
 		if len(checked) > 0 {
-			diagnosis.TableCheck = s.checkTables(findings, checked)
+			diagnosis.TableCheck = s.checkTables(findings, checked, lookupID)
 		}
 		for index := range findings {
 			found := &findings[index]

@@ -10,22 +10,25 @@ import (
 )
 
 // DiagnoseWithTables is DiagnoseBriefly of the whole cluster, which also has the tables of checked read. Without that, a bad block
-// that no read has met is in no report.
-func (s *Surveyor) DiagnoseWithTables(checked []model.PartitionID, done func(api.Diagnosis, error)) {
+// that no read has met is in no report. Only the reads since the first call with lookupID count, unless that is 0.
+func (s *Surveyor) DiagnoseWithTables(checked []model.PartitionID, lookupID uint64, done func(api.Diagnosis, error)) {
 	checked = slices.Compact(slices.Sorted(slices.Values(checked)))
 	if count := len(checked); count > 0 && int(checked[count-1]) >= s.partitions.GetCount() {
 		done(api.Diagnosis{}, fmt.Errorf("partition %d does not exist: the cluster has partitions 0 to %d", checked[count-1], s.partitions.GetCount()-1))
 		return
 	}
+	if !s.State.Definition.HasVersion(model.LookupIDVersion) {
+		lookupID = 0
+	}
 	s.RequestTableVerification(nil)
 	if s.State.Definition.HasVersion(model.TableVerificationVersion) {
-		s.sendTableVerification(checked, false)
+		s.sendTableVerification(checked, false, lookupID)
 	}
-	s.surveyAndDescribe(nil, checked, done)
+	s.surveyAndDescribe(nil, checked, lookupID, done)
 }
 
 // checkTables returns how far the tables of checked are read. findings includes those partitions.
-func (s *Surveyor) checkTables(findings []Evaluation, checked []model.PartitionID) *api.TableCheck {
+func (s *Surveyor) checkTables(findings []Evaluation, checked []model.PartitionID, lookupID uint64) *api.TableCheck {
 	check := &api.TableCheck{Covered: []model.PartitionID{}, Pending: []model.PartitionID{}}
 	for index := range findings {
 		found := &findings[index]
@@ -34,7 +37,12 @@ func (s *Surveyor) checkTables(findings []Evaluation, checked []model.PartitionI
 		}
 		server, loss, sources := s.partitions.GetActiveServer(found.Record.Partition), found.Decision.Loss, s.listReadSources(found)
 		hasReport := loss != nil && !loss.IsContradiction() && (server == nil || len(loss.Blocks) > 0 && s.findSilentServer(found) == nil)
+		isRereading := func(source recovery.Survivor) bool {
+			return source.Tables != nil && found.Record.FindCopy(source.Member.Node) != nil && !slices.Contains(source.Tables.FinishedLookups, lookupID)
+		}
 		switch {
+		case lookupID != 0 && slices.ContainsFunc(sources, isRereading):
+			check.Pending = append(check.Pending, found.Record.Partition)
 		case hasReport:
 			check.Covered = append(check.Covered, found.Record.Partition)
 		case slices.ContainsFunc(sources, func(source recovery.Survivor) bool { return source.Tables == nil }):

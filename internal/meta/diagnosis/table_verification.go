@@ -35,11 +35,11 @@ func (s *Surveyor) RequestTableVerification(partition *model.PartitionID) {
 			requested = append(requested, id)
 		}
 	}
-	s.sendTableVerification(requested, partition != nil)
+	s.sendTableVerification(requested, partition != nil, 0)
 }
 
 // sendTableVerification asks the server of each of requested, or every copy if it has none, to read its tables.
-func (s *Surveyor) sendTableVerification(requested []model.PartitionID, isUrgent bool) {
+func (s *Surveyor) sendTableVerification(requested []model.PartitionID, isUrgent bool, lookupID uint64) {
 	partitionsByNode := make([][]model.PartitionID, len(s.nodes.ListSessions()))
 	for _, id := range requested {
 		server := s.partitions.GetActiveServer(id)
@@ -51,7 +51,7 @@ func (s *Surveyor) sendTableVerification(requested []model.PartitionID, isUrgent
 	}
 	for _, session := range s.nodes.ListSessions() {
 		if partitions := partitionsByNode[session.GetNode()]; len(partitions) > 0 && session.IsLive() {
-			s.Driver.SendNode(session.GetConnection(), &wire.VerifyTables{Partitions: partitions, IsUrgent: isUrgent})
+			s.Driver.SendNode(session.GetConnection(), &wire.VerifyTables{Partitions: partitions, IsUrgent: isUrgent, LookupID: lookupID})
 		}
 	}
 }

@@ -47,9 +47,10 @@ func (c *Client) DiagnoseBriefly(ctx context.Context, leader string) (*api.Diagn
 	})
 }
 
-// DiagnoseWithTables is DiagnoseBriefly that also has the tables of partitions read. The nodes read only while it is repeated.
-func (c *Client) DiagnoseWithTables(ctx context.Context, partitions []model.PartitionID) (*api.Diagnosis, error) {
-	return callLeader[api.Diagnosis](ctx, c, api.PathDiagnose, api.Request{Brief: true, CheckedPartitions: partitions})
+// DiagnoseWithTables is DiagnoseBriefly that also has the tables of partitions read. The nodes read only while it is repeated
+// with the same lookupID.
+func (c *Client) DiagnoseWithTables(ctx context.Context, partitions []model.PartitionID, lookupID uint64) (*api.Diagnosis, error) {
+	return callLeader[api.Diagnosis](ctx, c, api.PathDiagnose, api.Request{Brief: true, CheckedPartitions: partitions, LookupID: lookupID})
 }
 
 // streamDiagnosis calls read once with the document, which may have tens of megabytes. Only if leader no longer

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
@@ -66,9 +67,9 @@ func waitForVerification(o operation, partition *model.PartitionID, selection ma
 
 // waitForTableCheck repeats the diagnosis of the whole cluster until the tables of checked are read, or until deadline.
 func waitForTableCheck(o operation, checked []model.PartitionID, deadline time.Time) (*api.Diagnosis, error) {
-	printProgress := newProgressPrinter(o.ErrOrStderr())
+	printProgress, lookupID := newProgressPrinter(o.ErrOrStderr()), rand.Uint64()|1
 	for interval := minVerificationPollInterval; ; interval = min(2*interval, maxTableCheckPollInterval) {
-		diagnosis, err := o.client.DiagnoseWithTables(o.Context(), checked)
+		diagnosis, err := o.client.DiagnoseWithTables(o.Context(), checked, lookupID)
 		if err != nil || diagnosis.TableCheck == nil || len(diagnosis.TableCheck.Pending) == 0 || !time.Now().Before(deadline) {
 			return diagnosis, err
 		}

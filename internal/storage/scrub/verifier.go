@@ -20,13 +20,13 @@ const (
 )
 
 // Verifier reads each table of the requested partitions once, unthrottled, so that their lost blocks are all known. It
-// finishes one partition after the other.
+// finishes one partition after the other. A sector can go bad at any time, so each key lookup has a further verification of its own.
 type Verifier struct {
 	manager     *transfer.Manager
 	getManifest func(model.PartitionID) *model.Manifest
-	// queue is in the order of reading, and byPartition indexes it.
+	// queue is in the order of reading, and byPartition indexes it. A partition's first verification is that of its loss report.
 	queue       []*verification
-	byPartition map[model.PartitionID]*verification
+	byPartition map[model.PartitionID][]*verification
 	passCount   int
 }
 
@@ -34,7 +34,9 @@ type Verifier struct {
 // written or fetched.
 type verification struct {
 	partition model.PartitionID
-	// pending lists the tables that have not been read completely, and running those of them that are being read.
+	// lookupID is 0 for the verification of a loss report.
+	lookupID uint64
+	// pending lists the tables that have not been read completely, and running those of them that a pass is reading.
 	pending, running []model.TableFile
 	totalBytes       int64
 	// idleTime is the argument of AddIdleTime, summed since the last request.
@@ -43,25 +45,32 @@ type verification struct {
 
 // NewVerifier returns a Verifier without requests. getManifest is as for Start.
 func NewVerifier(manager *transfer.Manager, getManifest func(model.PartitionID) *model.Manifest) *Verifier {
-	return &Verifier{manager: manager, getManifest: getManifest, byPartition: map[model.PartitionID]*verification{}}
+	return &Verifier{manager: manager, getManifest: getManifest, byPartition: map[model.PartitionID][]*verification{}}
 }
 
-// RequestPartitions starts or continues the verification of partitions. isUrgent moves them to the head of the queue.
-func (v *Verifier) RequestPartitions(partitions []model.PartitionID, isUrgent bool) {
+// RequestPartitions starts or continues the verification of partitions. isUrgent moves them to the head of the queue. lookupID is
+// that of a key lookup, or 0.
+func (v *Verifier) RequestPartitions(partitions []model.PartitionID, isUrgent bool, lookupID uint64) {
 	for _, partition := range partitions {
-		requested := v.byPartition[partition]
-		if requested == nil {
-			manifest := transfer.ReplaceNil(v.getManifest(partition))
-			requested = &verification{partition: partition, pending: slices.Clone(manifest.Files), totalBytes: manifest.GetSize()}
-			v.queue, v.byPartition[partition] = append(v.queue, requested), requested
-		}
-		requested.idleTime = 0
-		if isUrgent {
-			index := slices.Index(v.queue, requested)
-			v.queue = slices.Insert(slices.Delete(v.queue, index, index+1), 0, requested)
+		if v.renewVerification(partition, 0, isUrgent); lookupID != 0 {
+			v.renewVerification(partition, lookupID, isUrgent)
 		}
 	}
 	v.startPasses()
+}
+
+func (v *Verifier) renewVerification(partition model.PartitionID, lookupID uint64, isUrgent bool) {
+	index := slices.IndexFunc(v.byPartition[partition], func(known *verification) bool { return known.lookupID == lookupID })
+	if index < 0 {
+		manifest := transfer.ReplaceNil(v.getManifest(partition))
+		added := &verification{partition: partition, lookupID: lookupID, pending: slices.Clone(manifest.Files), totalBytes: manifest.GetSize()}
+		index, v.queue, v.byPartition[partition] = len(v.byPartition[partition]), append(v.queue, added), append(v.byPartition[partition], added)
+	}
+	requested := v.byPartition[partition][index]
+	if requested.idleTime = 0; isUrgent {
+		index := slices.Index(v.queue, requested)
+		v.queue = slices.Insert(slices.Delete(v.queue, index, index+1), 0, requested)
+	}
 }
 
 // AddIdleTime counts elapsed toward the timeouts. The caller omits the time in which no request could arrive.
@@ -70,7 +79,11 @@ func (v *Verifier) AddIdleTime(elapsed time.Duration) {
 		if queued.idleTime += elapsed; queued.idleTime < resultTimeout {
 			return false
 		}
-		delete(v.byPartition, queued.partition)
+		if queued.lookupID == 0 { // Each request renews it, so those of the lookups have expired too.
+			delete(v.byPartition, queued.partition)
+		} else if known, isFound := v.byPartition[queued.partition]; isFound {
+			v.byPartition[queued.partition] = slices.DeleteFunc(known, func(other *verification) bool { return other == queued })
+		}
 		return true
 	})
 }
@@ -82,18 +95,24 @@ func (v *Verifier) IsRequested(partition model.PartitionID) bool {
 
 // GetProgress returns the progress of partition, whether or not it was requested.
 func (v *Verifier) GetProgress(partition model.PartitionID) *model.TableVerification {
-	requested := v.byPartition[partition]
-	if requested == nil {
+	known := v.byPartition[partition]
+	if known == nil {
 		return &model.TableVerification{TotalBytes: transfer.ReplaceNil(v.getManifest(partition)).GetSize()}
 	}
-	pending := model.Manifest{Files: requested.pending}
-	return &model.TableVerification{TotalBytes: requested.totalBytes, VerifiedBytes: requested.totalBytes - pending.GetSize()}
+	pending := model.Manifest{Files: known[0].pending}
+	progress := &model.TableVerification{TotalBytes: known[0].totalBytes, VerifiedBytes: known[0].totalBytes - pending.GetSize()}
+	for _, lookup := range known[1:] {
+		if len(lookup.pending) == 0 {
+			progress.FinishedLookups = append(progress.FinishedLookups, lookup.lookupID)
+		}
+	}
+	return progress
 }
 
-// MarkVerified records that a pass has read all of file.
+// MarkVerified records that a pass has read all of file. That counts for no lookup, which may have begun during the pass.
 func (v *Verifier) MarkVerified(partition model.PartitionID, file model.TableFile) {
-	if requested := v.byPartition[partition]; requested != nil {
-		requested.pending = removeFile(requested.pending, file)
+	if known := v.byPartition[partition]; known != nil {
+		known[0].pending = removeFile(known[0].pending, file)
 	}
 }
 
@@ -103,15 +122,24 @@ func (v *Verifier) startPasses() {
 			if v.passCount == maxVerifierPassCount {
 				return
 			}
-			if queued.idleTime < requestTimeout && !slices.Contains(queued.running, file) {
+			isRunning := slices.ContainsFunc(v.byPartition[queued.partition], func(known *verification) bool { return slices.Contains(known.running, file) })
+			if queued.idleTime < requestTimeout && !isRunning {
 				v.startPass(queued, file)
 			}
 		}
 	}
 }
 
+// startPass reads file for queued, and for the other verifications that its partition has by now.
 func (v *Verifier) startPass(queued *verification, file model.TableFile) {
 	v.passCount++
+	served := slices.Clone(v.byPartition[queued.partition])
+	finishFile := func(partition model.PartitionID, _ model.TableFile) {
+		for _, known := range served {
+			known.pending = removeFile(known.pending, file)
+		}
+		v.MarkVerified(partition, file)
+	}
 	queued.running = append(queued.running, file)
 	manifest := &model.Manifest{Files: []model.TableFile{file}}
 	getManifest := func(model.PartitionID) *model.Manifest {
@@ -127,14 +155,14 @@ func (v *Verifier) startPass(queued *verification, file model.TableFile) {
 	}
 	Start(v.manager, getManifest, []model.PartitionID{queued.partition}, false, func() {
 		if manifest == nil {
-			queued.pending = removeFile(queued.pending, file) // No read needs the table any more.
+			finishFile(queued.partition, file) // No read needs the table any more.
 		}
 		if slices.Contains(queued.pending, file) {
 			v.manager.Host.RunAfter(verifierRetryInterval, releasePass)
 		} else {
 			releasePass()
 		}
-	}).SetFileCallback(v.MarkVerified)
+	}).SetFileCallback(finishFile)
 }
 
 func removeFile(files []model.TableFile, removed model.TableFile) []model.TableFile {

@@ -67,12 +67,14 @@ func TestKeyLookupClearsARepairedBlockAndKeepsADeletedOne(t *testing.T) {
 // lookUpAndReadKeys follows `diagnose --keys`, and requires that each of writes that it calls safe is readable.
 func (s *scenario) lookUpAndReadKeys(writes []*sim.Call) (atRiskCount int) {
 	s.t.Helper()
-	checked := []model.PartitionID{0}
+	checked, lookupID := []model.PartitionID{0}, uint64(s.Now())
 	var diagnosis api.Diagnosis
 	for deadline := s.Now() + waitTimeout; len(diagnosis.ListUnreadPartitions(checked)) > 0 || hasUnverifiedReport(&diagnosis); s.Run(quietPeriod) {
 		require.Less(s.t, s.Now(), deadline, "the tables are not read")
 		var err error
-		diagnosis, err = sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.Diagnosis, error)) { leader.DiagnoseWithTables(checked, done) })
+		diagnosis, err = sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.Diagnosis, error)) {
+			leader.DiagnoseWithTables(checked, lookupID, done)
+		})
 		require.NoError(s.t, err)
 	}
 	index := triage.NewLossIndex(&diagnosis, s.GetLeader().ListEvents(api.EventQuery{}).Approvals)
@@ -192,10 +194,15 @@ func TestEmptyRestartNamesAQuarantinedCopy(t *testing.T) {
 
 func TestSecondKeyLookupReadsTheTablesAgain(t *testing.T) {
 	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
-		s.writeTable(120)
+		writes := s.writeTable(120)
 		s.lookUpAndReadKeys(nil)
 		s.damageBlock(s.getManifest().Files[0], 1)
 		s.lookUpAndReadKeys(nil)
-		knownbug.ExpectSymptom(s.t, 3608, s.diagnosePartition(0).Loss == nil, "a lookup reuses the verification of the previous one, and misses a newer bad block")
+		require.Len(s.t, s.diagnosePartition(0).Loss.KeyRanges, 1)
+		// The leader now renews the verification of that report.
+		s.damageBlock(s.getManifest().Files[0], 3)
+		s.lookUpAndReadKeys(nil)
+		require.Len(s.t, s.diagnosePartition(0).Loss.KeyRanges, 2)
+		require.Positive(s.t, s.lookUpAndReadKeys(writes))
 	})
 }

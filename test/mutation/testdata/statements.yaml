@@ -27,7 +27,7 @@
   text: 'return source.Tables.VerifiedBytes < source.Tables.TotalBytes'
   replacement: 'return false'
   package: testing/incident
-  test: TestKeyLookupFindsABlockThatNoReadHasMet
+  test: TestNoAnswerOfAKeyLookupOmitsABadBlock
 - name: diagnosis_lists_a_pending_approval
   file: meta/diagnosis/surveyor.go
   text: 'len(s.listPendingBlocks(found)) > 0 || '
