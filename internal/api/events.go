@@ -51,6 +51,8 @@ type RestoredHistory struct {
 	OwnBallots model.BallotRanges `json:"own_ballots"`
 	// SkippedTerms takes the place of OwnBallots in the answer of a leader that precedes model.LineageVersion.
 	SkippedTerms []model.TermRange `json:"skipped_terms,omitempty"`
+	// SourceBallots, unless it is empty, has the ballots below FirstBallot that are known to be of the restored history.
+	SourceBallots model.BallotRanges `json:"source_ballots,omitempty"`
 	// Seals lists, oldest first, the seals that end the ballots below FirstBallot.
 	Seals []RestoredSeal `json:"seals"`
 	// LostDecrees lists decrees below the last of Seals whose writes an approval has lost.

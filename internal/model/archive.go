@@ -139,6 +139,9 @@ type RestoreSource struct {
 	TracksOwnWrites bool `json:"-"`
 	// LowersClusterTime is set if the restore has started below the archive's cluster time. It needs OwnWritesVersion.
 	LowersClusterTime bool `json:",omitempty"`
+	// Ballots, unless it is empty, has the ballots that are known to be of the source, or of a history that the source has restored. Another
+	// branch or restore may have issued any ballot between them. It needs SourceBallotsVersion.
+	Ballots BallotRanges `json:",omitempty"`
 }
 
 // TermRange is the terms from First to Last, both included.

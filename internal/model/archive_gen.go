@@ -141,8 +141,8 @@ func (z *BacklogHeader) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, string(z.URL))
 	o = msgp.AppendString(o, z.Cluster)
 	o = msgp.AppendUint64(o, uint64(z.Fence))
@@ -156,6 +156,13 @@ func (z *RestoreSource) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.TracksOwnWrites)
 	o = msgp.AppendBool(o, z.LowersClusterTime)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ballots)))
+	for za0002 := range z.Ballots {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.Ballots[za0002].First))
+		o = msgp.AppendUint64(o, uint64(z.Ballots[za0002].Last))
+	}
 	return
 }
 
@@ -271,6 +278,61 @@ func (z *RestoreSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ballots")
+			return
+		}
+		if cap(z.Ballots) >= int(zb0006) {
+			z.Ballots = (z.Ballots)[:zb0006]
+		} else {
+			z.Ballots = make(BallotRanges, zb0006)
+		}
+		for za0002 := range z.Ballots {
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ballots", za0002)
+				return
+			}
+			for zb0007 > 0 {
+				{
+					var zb0008 uint64
+					zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Ballots", za0002, "First")
+						return
+					}
+					z.Ballots[za0002].First = Ballot(zb0008)
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				{
+					var zb0009 uint64
+					zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Ballots", za0002, "Last")
+						return
+					}
+					z.Ballots[za0002].Last = Ballot(zb0009)
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -285,7 +347,7 @@ func (z *RestoreSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RestoreSource) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.URL)) + msgp.StringPrefixSize + len(z.Cluster) + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.SkippedTerms) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(string(z.URL)) + msgp.StringPrefixSize + len(z.Cluster) + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.SkippedTerms) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Ballots) * (12 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 

@@ -72,6 +72,8 @@ type Lineage struct {
 	Earlier []Leadership
 	// Last is zero in the empty lineage.
 	Last Leadership
+	// SourceBallots is RestoreSource.Ballots. It is set only in an archive.
+	SourceBallots BallotRanges
 }
 
 // NewLineage returns the lineage of leaderships, which the caller must not change afterwards.

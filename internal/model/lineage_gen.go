@@ -350,8 +350,8 @@ func (z *LeadershipStart) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Earlier)))
 	for za0001 := range z.Earlier {
 		o, err = z.Earlier[za0001].MarshalMsg(o)
@@ -364,6 +364,13 @@ func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Last")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SourceBallots)))
+	for za0002 := range z.SourceBallots {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.SourceBallots[za0002].First))
+		o = msgp.AppendUint64(o, uint64(z.SourceBallots[za0002].Last))
 	}
 	return
 }
@@ -406,6 +413,61 @@ func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SourceBallots")
+			return
+		}
+		if cap(z.SourceBallots) >= int(zb0003) {
+			z.SourceBallots = (z.SourceBallots)[:zb0003]
+		} else {
+			z.SourceBallots = make(BallotRanges, zb0003)
+		}
+		for za0002 := range z.SourceBallots {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SourceBallots", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				{
+					var zb0005 uint64
+					zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "SourceBallots", za0002, "First")
+						return
+					}
+					z.SourceBallots[za0002].First = Ballot(zb0005)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				{
+					var zb0006 uint64
+					zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "SourceBallots", za0002, "Last")
+						return
+					}
+					z.SourceBallots[za0002].Last = Ballot(zb0006)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -424,6 +486,6 @@ func (z *Lineage) Msgsize() (s int) {
 	for za0001 := range z.Earlier {
 		s += z.Earlier[za0001].Msgsize()
 	}
-	s += z.Last.Msgsize()
+	s += z.Last.Msgsize() + msgp.ArrayHeaderSize + (len(z.SourceBallots) * (12 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }

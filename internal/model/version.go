@@ -51,6 +51,8 @@ const (
 	LineageVersion ClusterVersion = 4
 	// TableVerificationVersion permits wire.VerifyTables and Evidence.Tables.
 	TableVerificationVersion ClusterVersion = 4
+	// SourceBallotsVersion permits RestoreSource.Ballots, and with it Lineage.SourceBallots.
+	SourceBallotsVersion ClusterVersion = 5
 	// LookupIDVersion permits wire.VerifyTables.LookupID, and with it TableVerification.FinishedLookups.
 	LookupIDVersion ClusterVersion = 5
 	// MarkEvidenceVersion permits Record.DiskProofs, and keeps each remote mark while a record needs it.

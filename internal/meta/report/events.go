@@ -35,7 +35,7 @@ func (r Reporter) ListEvents(query api.EventQuery) api.EventPage {
 		if restored := describeRestoredHistory(r.source.GetState(), partition, history, lineage.Ballots); restored != nil {
 			if !restored.Time.Before(query.Since) {
 				page.Restores = append(page.Restores, *restored)
-				eventCount += len(restored.OwnBallots)
+				eventCount += len(restored.OwnBallots) + len(restored.SourceBallots)
 			}
 			if missing != nil && missing.Before.Before(restored.Time) && !missing.Before.IsZero() {
 				missing.Before = restored.Time // The source's approvals may be later than the new cluster's first event.

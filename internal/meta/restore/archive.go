@@ -222,6 +222,9 @@ func (a *ArchiveRestorer) proposeRestore(request *api.RestoreRequest, archived [
 	definition, source := *a.definitions.GetNewest(), request.Source
 	source.TracksOwnWrites = definition.HasVersion(model.OwnWritesVersion)
 	source.LowersClusterTime = source.LowersClusterTime && source.TracksOwnWrites
+	if !definition.HasVersion(model.SourceBallotsVersion) {
+		source.Ballots = nil
+	}
 	definition.KeyHash, definition.AwaitsRestore = request.KeyHash, false
 	source.Fence, definition.RestoreSource = model.GetNextBallotBase(start.HeardBallot, a.Stamp), &source
 	a.proposals.Next.Start, a.proposals.Next.Time = start, max(a.proposals.Next.Time, request.ClusterTime)

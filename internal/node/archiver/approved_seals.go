@@ -57,7 +57,7 @@ func (a *Archiver) startSealUpload(upload *sealUpload, record *model.Record) {
 	writer := archive.Writer{
 		Ballot: record.Ballot, Node: uint64(a.env.Node), Run: a.env.Identity.Run, FirstSequence: a.batches.sequence, Start: record.LastSeal().Position.Decree,
 	}
-	lineage, checkBranch := *a.lineage, a.newBranchCheck()
+	lineage, checkBranch := a.getArchivedLineage(), a.newBranchCheck()
 	upload.isRunning = true
 	a.seals.runningCount++
 	a.runRequests(func() error {

@@ -12,7 +12,7 @@ import (
 // batches count as uploads of that history.
 func (a *Archiver) startRecord(s *stream, finish func(error)) {
 	record, writer, isForkProven := s.replica.GetRecord(), s.writer, a.isForkProven(s)
-	lineage, followsForcedRebuild := *a.lineage, len(record.OmittedBallots) > 0
+	lineage, followsForcedRebuild := a.getArchivedLineage(), len(record.OmittedBallots) > 0
 	isLineageStored := lineage.Last.BallotBase == a.storedLeadership && (s.startCount == 1 || lineage.IsEmpty()) // A restart follows lost objects.
 	// A server without a lease may be deposed, and its batches may fill a gap of its successor. An audit checks it instead.
 	mustCheckBallot := s.conflictAt != 0 || followsForcedRebuild && a.env.HasLease()
@@ -76,6 +76,15 @@ func (a *Archiver) noteConflict(s *stream, err error) {
 func (a *Archiver) isForkProven(s *stream) bool {
 	maxLease := max(a.getSettings().Lease, a.env.Identity.Definition.FormerLease)
 	return s.conflictAt != 0 && a.env.Now() > s.conflictAt+maxLease && a.env.HasLease()
+}
+
+// getArchivedLineage returns the node's lineage in the form that the archive stores.
+func (a *Archiver) getArchivedLineage() model.Lineage {
+	lineage := *a.lineage
+	if source := a.env.Identity.Definition.GetRestoreSource(); source != nil {
+		lineage.SourceBallots = source.Ballots
+	}
+	return lineage
 }
 
 // repairLineage runs on a worker. It stores lineage again, unless that is nil, or the archive has it intact or follows another branch.

@@ -26,6 +26,7 @@ func (s *Source) PlanRestoreWithClocks(maxTime int64, clocks Clocks) (*api.Resto
 		KeyHash: s.KeyHash, ClusterVersion: s.ClusterVersion,
 	}
 	gaps, completeTimes := make([][]Gap, s.PartitionCount), make([]int64, s.PartitionCount)
+	revisions := make([]model.Revision, s.PartitionCount)
 	lastUploads, err := s.archive.ReadLastUploads(s.NodeCount)
 	if err != nil {
 		return nil, nil, err
@@ -37,12 +38,17 @@ func (s *Source) PlanRestoreWithClocks(maxTime int64, clocks Clocks) (*api.Resto
 		}
 		plan, err := s.planPartition(partition, index, maxTime, clocks.StepSide, lastUploads)
 		if request.Partitions[partition].Position = plan.point.Position; index.GetRecord() != nil {
-			request.Partitions[partition].Record = model.Append(nil, index.GetRecord())
+			request.Partitions[partition].Record, revisions[partition] = model.Append(nil, index.GetRecord()), index.GetRecord().Revision
 		}
 		gaps[partition], completeTimes[partition] = plan.gaps, plan.completeAt
 		return err
 	})
 	request.CompleteUntil = convertTime(slices.Min(completeTimes))
+	if err == nil { // A lineage is stored before the records that need it.
+		var lineages []model.Lineage
+		lineages, err = s.archive.ReadLineages()
+		request.Source.Ballots = listSourceBallots(lineages, revisions)
+	}
 	if err == nil { // A key of a restored entry may have expired since the first reading.
 		lastUploads, err = s.archive.ReadLastUploads(s.NodeCount)
 	}

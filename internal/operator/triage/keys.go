@@ -227,6 +227,8 @@ func matchRestoredHistory(history *api.RestoredHistory, receipt *api.Point) Matc
 		return MatchReceipt
 	case seal.HasPrunedApprovals && receipt.Ballot < seal.Ballot || receipt.Decree <= history.UncertainThrough:
 		return MatchPartition
+	case len(history.SourceBallots) > 0 && !history.SourceBallots.Contains(receipt.Ballot) && receipt.Ballot != seal.Ballot:
+		return MatchPartition // The ballots of another branch or restore lie between those of the history.
 	default:
 		return MatchNone
 	}
