@@ -1,4 +1,4 @@
-# A short jump of the clocks deletes every key with an expiry (row 2133, partly open)
+# A short jump of the clocks deletes every key with an expiry (row 2133)
 
 **Found by** an independent check against public reports of other systems' bugs.
 
@@ -9,7 +9,23 @@
 **Fixed: the restore.** `restore --time` refuses an archive whose cluster time is in the future, and `--cluster-time` chooses. No object tells whether the lead arose before the restore point,
 once the batches are deleted. `TestRestoreBeforeAJumpAheadKeepsTheKeysThatTheJumpHasExpired` shows it.
 
-**Open: the running cluster.** `TestJumpOfAllClocksInARunningCluster` is its expected failure.
+**Fixed: the running cluster.** The leader keeps a *trusted clock*, which follows the median no faster than a monotonic clock can drift. While the two differ by over 3 s,
+only the earlier one is committed, and a relative expiry counts from the later one. Estimates and the times of entries follow the wall clocks as before, so the archive needs no marker,
+and a wrong trusted clock can only refuse or delay. A new leader takes the trusted clock from the nodes, choosing the one nearest to the wall clocks. The metadata stores the size of a jump ahead for a restart.
+
+**Tests.** `TestNoHistoryOfTheClocksExpiresAKeyEarly` draws jumps both ways, corrections in steps, wrong starts, elections and restarts. `clock_jump_test.go` has one script for each rule.
+The scripts of the ten bugs below pass on real processes. Three that read a due key during a jump ahead now accept `TRYAGAIN` there, and read it after the correction.
+
+**Cost.** Due keys are refused during a jump ahead. A relative expiry that is set during a jump can pass up to 15 h late. A correction by over a minute needs `clock confirm`,
+unless it follows a restart of the whole cluster within 5 minutes. Two fields each in heartbeats and assignments, and one in the metadata, need version 5.
+
+**Not fixable.** Clocks that are ahead when every process starts are indistinguishable from a longer outage, whose time must count.
+
+| Option that lost | Why |
+| --- | --- |
+| Accept any jump after some minutes | A wrong time source can last for hours |
+| Run the cluster time by monotonic clocks alone, and store its distance from the wall clocks | Every absolute expiry, export and restore would need a conversion, and keys would be served after their time |
+| Refuse every relative expiry during a jump | An ordinary correction would stop those writes |
 
 ## The attempt that was reverted
 
@@ -28,4 +44,4 @@ One independent test found five bugs in that (among them rows 3401, 3402, 3404 a
 
 The mechanism assumes that the time before a jump is the right one. After a power cut the opposite is common, so these bugs are worse than the one that it fixed.
 
-**The invariant for another attempt.** While two times are in dispute, neither may destroy a key: only the earlier one is committed, a relative expiry counts from the later one, and a key that is due between them gets `TRYAGAIN`.
+**The invariant of the present fix.** While two times are in dispute, neither may destroy a key: only the earlier one is committed, a relative expiry counts from the later one, and a key that is due between them gets `TRYAGAIN`.

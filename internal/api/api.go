@@ -6,6 +6,7 @@ package api
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
@@ -76,6 +77,9 @@ type Request struct {
 	IgnoresArchiveErrors bool `json:"ignore_archive_errors,omitempty"`
 	Force                bool `json:"force,omitempty"`
 	WasHalted            bool `json:"was_halted,omitempty"`
+
+	// Time is the caller's present time.
+	Time time.Time `json:"time,omitzero"`
 
 	Bootstrap BootstrapOptions `json:"bootstrap,omitzero"`
 

@@ -50,6 +50,7 @@ const (
 	ConditionPartitionsDegraded  ConditionKind = "partitions_degraded"
 	ConditionDiskSpaceLow        ConditionKind = "disk_space_low"
 	ConditionMarkHoldersMissing  ConditionKind = "mark_holders_missing"
+	ConditionClockJumped         ConditionKind = "clock_jumped"
 	ConditionClockWrong          ConditionKind = "clock_wrong"
 	ConditionArchiveUnreadable   ConditionKind = "archive_unreadable"
 	ConditionArchiveBehind       ConditionKind = "archive_behind"
@@ -100,6 +101,7 @@ var ConditionRules = []ConditionRule{
 	{ConditionPartitionsDegraded, SeverityWarning, false, "salvor rebuild status"},
 	{ConditionDiskSpaceLow, SeverityWarning, true, "salvor rebuild estimate SUBJECT"},
 	{ConditionMarkHoldersMissing, SeverityWarning, false, "salvor status --nodes"},
+	{ConditionClockJumped, SeverityWarning, true, "salvor clock confirm --help"},
 	{ConditionClockWrong, SeverityWarning, true, "timedatectl status"},
 	{ConditionArchiveBehind, SeverityWarning, true, "salvor archive status"},
 	{ConditionRebuildHindered, SeverityWarning, true, "salvor rebuild status"},

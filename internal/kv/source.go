@@ -10,7 +10,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-var errTimeNotAgreed = errors.New("too few wall clocks agree on the time for a relative expiry")
+var errTimeNotAgreed = errors.New("too few wall clocks agree on the time for a relative expiry, or they have jumped")
 
 // source is the transaction.Source of one run: the state at the end of the log, from memory alone. What that lacks is noted in
 // reads, and reads as absent.

@@ -3,6 +3,7 @@ package meta
 import (
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
 	"github.com/pinecrest-freight/salvor/internal/meta/liveness"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -104,4 +105,9 @@ func (l *Leader) NeedsMemberClocks() bool { return l.clock.NeedsMemberClocks() }
 // HandleMemberClock records that the wall clock of the named member showed wallTime (Unix nanoseconds) after requestedAt.
 func (l *Leader) HandleMemberClock(name string, wallTime int64, requestedAt time.Duration) {
 	l.clock.HandleMemberClock(name, wallTime, requestedAt)
+}
+
+// ConfirmClockJump is `salvor clock confirm`.
+func (l *Leader) ConfirmClockJump(present time.Time) (api.ClockJump, error) {
+	return l.clock.ConfirmClockJump(present)
 }

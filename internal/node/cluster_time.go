@@ -49,7 +49,11 @@ type timeState struct {
 	// lead is how far renewal was ahead of the median wall clock, and lag how far it was behind the upper median.
 	lead, lag   model.ClusterTime
 	minEstimate model.ClusterTime
-	waiters     []timeWaiter
+	// trusted is the last wire.TimeAssignment.Trusted that was not 0. It answers the heartbeat of trustedAt.
+	trusted           model.ClusterTime
+	trustedAt         time.Duration
+	refusesTimeToLive bool
+	waiters           []timeWaiter
 	// awaited is the lowest expiry of a waiter that received has not passed, or 0.
 	awaited model.ClusterTime
 }
@@ -82,11 +86,11 @@ func (n *Node) GetExpiryStart() (start model.ClusterTime, isAgreed bool) {
 	elapsed := now - state.renewalSentAt
 	if state.renewal == 0 || elapsed <= maxRenewalAge {
 		start, isAgreed = n.EstimateClusterTime()
-		return start + state.lag, isAgreed
+		return start + state.lag, isAgreed && !state.refusesTimeToLive
 	}
 	drift := state.measureDrift(elapsed, time.Duration(n.driver.GetWallTime())-now)
 	elapsed += max(drift, maxRenewalAge*model.MaxClockDriftPercent/100)
-	return max(state.received, state.minEstimate, state.renewal+model.ClusterTime(elapsed.Milliseconds())) + state.lag, true
+	return max(state.received, state.minEstimate, state.renewal+model.ClusterTime(elapsed.Milliseconds())) + state.lag, !state.refusesTimeToLive
 }
 
 // maxIgnoredLag is the lag, in milliseconds, that a remaining time omits. Correct clocks differ by less, and a key must then
@@ -168,6 +172,10 @@ func (n *Node) applyCurrentTime(assigned wire.TimeAssignment, sentAt time.Durati
 	}
 	n.time.renewal, n.time.renewalSentAt, n.time.lead, n.time.renewalOffset = current, sentAt, assigned.Lead, offset
 	n.time.lag = assigned.Lag
+	n.time.refusesTimeToLive = assigned.RefusesTimeToLive
+	if assigned.Trusted != 0 {
+		n.time.trusted, n.time.trustedAt = assigned.Trusted, sentAt
+	}
 }
 
 // advanceRenewal follows a renewal without a time. The run then has every time that an earlier server has used, so it keeps only
@@ -224,5 +232,10 @@ func (n *Node) releaseTimeWaiters() {
 }
 
 func (n *Node) newTimeReport() wire.TimeReport {
-	return wire.TimeReport{WallTime: n.driver.GetWallTime(), Awaited: n.time.awaited}
+	report := wire.TimeReport{WallTime: n.driver.GetWallTime(), Awaited: n.time.awaited}
+	if n.time.trusted != 0 {
+		report.TrustedAge = n.driver.Now() - n.time.trustedAt
+		report.Trusted = n.time.trusted + model.ClusterTime(report.TrustedAge.Milliseconds())
+	}
+	return report
 }

@@ -58,6 +58,7 @@ var requiredRoles = map[string]credentials.Role{
 	api.PathSetSettings:        credentials.RoleOperator,
 	api.PathBootstrap:          credentials.RoleOperator,
 	api.PathRecommission:       credentials.RoleOperator,
+	api.PathConfirmClock:       credentials.RoleOperator,
 	api.PathFinalizeUpgrade:    credentials.RoleOperator,
 	api.PathCancelDrain:        credentials.RoleOperator,
 	api.PathDrain:              credentials.RoleOperator,

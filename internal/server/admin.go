@@ -23,6 +23,7 @@ var errMalformed = errors.New("the request lacks a required parameter")
 var auditedPaths = []string{
 	api.PathApprove, api.PathDecommission, api.PathRecommission, api.PathSetRebuild, api.PathRebuildMeta,
 	api.PathSetSettings, api.PathFinalizeUpgrade, api.PathQuarantinePurge, api.PathRestore, api.PathAddMember, api.PathRemoveMember,
+	api.PathConfirmClock,
 }
 
 // adminOperation starts an operation on the event loop, and calls done once, at once or later.
@@ -112,6 +113,9 @@ func (s *metaServer) newAdminHandler() http.Handler {
 	})
 	handleAdmin(mux, s, api.PathSetSettings, func(leader *meta.Leader, request *api.Request, done func(api.Settings, error)) {
 		leader.SetSettings(request.Assignments, done)
+	})
+	handleAdmin(mux, s, api.PathConfirmClock, func(leader *meta.Leader, request *api.Request, done func(api.ClockJump, error)) {
+		done(leader.ConfirmClockJump(request.Time))
 	})
 	handleAdmin(mux, s, api.PathFinalizeUpgrade, func(leader *meta.Leader, _ *api.Request, done func(api.Upgrade, error)) {
 		leader.FinalizeUpgrade(done)

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/pinecrest-freight/salvor/internal/model"
+import (
+	"time"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
 
 //msgp:vartuple TimeReport TimeAssignment
 
@@ -10,13 +14,16 @@ type TimeReport struct {
 	WallTime int64
 	// Awaited is the lowest expiry that the node needs the committed time to pass, or 0.
 	Awaited model.ClusterTime
+	// Trusted is the last TimeAssignment.Trusted plus TrustedAge, its age by the node's monotonic clock. Both are 0 if the run has had none.
+	Trusted    model.ClusterTime
+	TrustedAge time.Duration
 }
 
 // TimeAssignment is the part of an Assignment that concerns the cluster time.
 type TimeAssignment struct {
 	// Committed is the time that is stored at the Assignment's revision.
 	Committed model.ClusterTime
-	// Current is what the leader would commit now, or 0 while too few wall clocks agree.
+	// Current is the time by the wall clocks, which is at least what the leader would commit now, or 0 while too few wall clocks agree.
 	Current model.ClusterTime
 	// Lead is the milliseconds by which Current is ahead of the median wall clock.
 	Lead model.ClusterTime
@@ -24,6 +31,11 @@ type TimeAssignment struct {
 	Provisional model.ClusterTime
 	// Latest is the latest time that the wall clocks leave possible, while Current is 0, for a node whose own is behind it. Otherwise it is 0.
 	Latest model.ClusterTime
-	// Lag is the milliseconds by which Current is behind the upper median of the wall clocks, at most 2 s. A time to live starts that much later.
+	// Lag is the milliseconds by which Current is behind the upper median of the wall clocks, at most 2 s, or behind the time before a jump
+	// back. A time to live starts that much later.
 	Lag model.ClusterTime
+	// Trusted is the time without unconfirmed jumps of the wall clocks, or 0 until the leader has the node's own. It needs model.ClockJumpVersion.
+	Trusted model.ClusterTime
+	// RefusesTimeToLive is set while such a jump could lengthen a time to live by too much. It needs model.ClockJumpVersion.
+	RefusesTimeToLive bool
 }

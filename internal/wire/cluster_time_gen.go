@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *TimeAssignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Committed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Committed")
@@ -42,6 +42,12 @@ func (z *TimeAssignment) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Lag")
 		return
 	}
+	o, err = z.Trusted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Trusted")
+		return
+	}
+	o = msgp.AppendBool(o, z.RefusesTimeToLive)
 	return
 }
 
@@ -102,6 +108,22 @@ func (z *TimeAssignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Trusted.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trusted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RefusesTimeToLive, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RefusesTimeToLive")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -116,21 +138,27 @@ func (z *TimeAssignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TimeAssignment) Msgsize() (s int) {
-	s = 1 + z.Committed.Msgsize() + z.Current.Msgsize() + z.Lead.Msgsize() + z.Provisional.Msgsize() + z.Latest.Msgsize() + z.Lag.Msgsize()
+	s = 1 + z.Committed.Msgsize() + z.Current.Msgsize() + z.Lead.Msgsize() + z.Provisional.Msgsize() + z.Latest.Msgsize() + z.Lag.Msgsize() + z.Trusted.Msgsize() + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *TimeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt64(o, z.WallTime)
 	o, err = z.Awaited.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Awaited")
 		return
 	}
+	o, err = z.Trusted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Trusted")
+		return
+	}
+	o = msgp.AppendDuration(o, z.TrustedAge)
 	return
 }
 
@@ -159,6 +187,22 @@ func (z *TimeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Trusted.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trusted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TrustedAge, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TrustedAge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -173,6 +217,6 @@ func (z *TimeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TimeReport) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + z.Awaited.Msgsize()
+	s = 1 + msgp.Int64Size + z.Awaited.Msgsize() + z.Trusted.Msgsize() + msgp.DurationSize
 	return
 }

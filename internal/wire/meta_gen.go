@@ -1081,12 +1081,9 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt64(o, z.Time.WallTime)
-	o, err = z.Time.Awaited.MarshalMsg(o)
+	o, err = z.Time.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Time", "Awaited")
+		err = msgp.WrapError(err, "Time")
 		return
 	}
 	if z.Disk == nil {
@@ -1347,36 +1344,10 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Time.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Time")
 			return
-		}
-		for zb0007 > 0 {
-			z.Time.WallTime, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Time", "WallTime")
-				return
-			}
-			if zb0007--; zb0007 == 0 {
-				break
-			}
-			bts, err = z.Time.Awaited.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Time", "Awaited")
-				return
-			}
-			if zb0007--; zb0007 == 0 {
-				break
-			}
-			for ; zb0007 > 0; zb0007-- {
-				bts, err = model.SkipZeroField(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1449,7 +1420,7 @@ func (z *Heartbeat) Msgsize() (s int) {
 	for za0004 := range z.Donations {
 		s += z.Donations[za0004].Msgsize()
 	}
-	s += 1 + msgp.Int64Size + z.Time.Awaited.Msgsize()
+	s += z.Time.Msgsize()
 	if z.Disk == nil {
 		s += msgp.NilSize
 	} else {

@@ -46,11 +46,14 @@ func (c *Clock) NoteCommitted(committed model.ClusterTime, now time.Duration) {
 	c.committed, c.committedAt = committed, now
 }
 
-// GetTime returns the time that may be committed at now.
-func (c *Clock) GetTime(now time.Duration) model.ClusterTime {
+// GetTime returns the time at now by the wall clocks, or by the committed time if that is ahead of them.
+func (c *Clock) GetTime(now time.Duration) model.ClusterTime { return c.getTimeAt(c.offset, now) }
+
+// getTimeAt is GetTime for a wall clock with offset.
+func (c *Clock) getTimeAt(offset Offset, now time.Duration) model.ClusterTime {
 	elapsed := now - c.committedAt
-	elapsed -= elapsed / 100 * model.MaxClockDriftPercent
-	return max(c.committed+model.ClusterTime(elapsed.Milliseconds()), model.ClusterTime((now + c.offset).Milliseconds()))
+	elapsed -= getMaxDrift(elapsed)
+	return max(c.committed+model.ClusterTime(elapsed.Milliseconds()), model.ClusterTime((now + offset).Milliseconds()))
 }
 
 // IsAgreed reports whether GetTime is the present time, and not only a lower bound.

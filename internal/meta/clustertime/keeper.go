@@ -34,8 +34,13 @@ type Keeper struct {
 	nodes     *liveness.Tracker
 	outbox    *assignment.Outbox
 
-	clock        Clock
-	sentRenewals map[model.NodeID]sentRenewals
+	clock   Clock
+	trusted trustedClock
+	// isWitnessHeard is set for the nodes whose wire.TimeReport.Trusted this leader has taken.
+	isWitnessHeard map[model.NodeID]bool
+	// isRestart is set unless the leadership began before the bootstrap. isMedianDecisive is set while the votes agree on the offset of clock.
+	isRestart, isMedianDecisive bool
+	sentRenewals                map[model.NodeID]sentRenewals
 	// readings holds each node's last reported wall clock, and offsets the last one that was certainly not late. An offset
 	// is a vote, so it ends when its node is down or a later reading contradicts it.
 	readings, offsets map[model.NodeID]Offset
@@ -54,6 +59,7 @@ func NewKeeper(view *leadership.View, proposals *proposal.Queue, nodes *liveness
 	return &Keeper{
 		View: view, proposals: proposals, nodes: nodes, outbox: outbox, readings: map[model.NodeID]Offset{},
 		offsets: map[model.NodeID]Offset{}, memberReadings: map[string]memberReading{}, sentRenewals: map[model.NodeID]sentRenewals{},
+		isWitnessHeard: map[model.NodeID]bool{}, isRestart: len(view.State.Partitions) > 0,
 	}
 }
 
@@ -87,6 +93,7 @@ func (k *Keeper) HandleTimeReport(session *liveness.Session, report wire.TimeRep
 	}
 	if report.WallTime != 0 && isRecent {
 		k.offsets[session.GetNode()] = k.readings[session.GetNode()]
+		k.noteWitness(session.GetNode(), report)
 	} else if (k.readings[session.GetNode()] - k.offsets[session.GetNode()]).Abs() > Tolerance {
 		delete(k.offsets, session.GetNode())
 	}
@@ -110,7 +117,7 @@ func (k *Keeper) AdvanceClusterTime() {
 		maps.DeleteFunc(k.offsets, func(node model.NodeID, _ Offset) bool { return !k.nodes.GetSession(node).IsLive() })
 		own := k.getOwnOffset()
 		votes := k.listClockVotes(own)
-		k.clock.Update(votes, own)
+		k.updateClocks(votes, own)
 		if len(votes) < 2 {
 			votes = append(votes, own)
 		}
@@ -121,18 +128,19 @@ func (k *Keeper) AdvanceClusterTime() {
 		}
 		k.nextUpdateAt = k.Now() + clockUpdateInterval
 	}
-	current := k.clock.GetTime(k.Now())
+	current, jump := k.getEarlierTime(), k.getJumpToStore()
 	// The next leader can derive a time that is ahead of the wall clocks only from the last commit.
 	isUnrecoverable := k.clock.IsAgreed() && min(k.clock.GetLead(k.Now()), k.Now()-k.nextCommitAt) > maxElectionRewind
-	if (current.HasPassed(k.awaited) || isUnrecoverable) && k.Now() >= k.nextCommitAt && !k.IsHalted() {
+	if (current.HasPassed(k.awaited) || isUnrecoverable || jump != k.State.ClockJump) && k.Now() >= k.nextCommitAt && !k.IsHalted() {
 		k.proposals.Next.Time, k.awaited, k.nextCommitAt = max(k.proposals.Next.Time, current), 0, k.Now()+timeCommitInterval
+		k.proposals.Next.ClockJump = jump
 		k.clock.NoteCommitted(current, k.Now())
 	}
 }
 
 // HandleTimeCommitted sends the time to the nodes that have asked. One that needs a later time asks again.
 func (k *Keeper) HandleTimeCommitted() {
-	if k.State.Time > k.clock.GetTime(k.Now()) { // It is that of an earlier leader, or of a restored archive.
+	if k.State.Time > k.getEarlierTime() { // It is that of an earlier leader, or of a restored archive.
 		k.clock.NoteCommitted(k.State.Time, k.Now())
 	}
 	for _, session := range k.waiting {
@@ -146,6 +154,7 @@ func (k *Keeper) GetTimeAssignment(node model.NodeID) wire.TimeAssignment {
 	if k.clock.IsAgreed() {
 		assignment.Current, assignment.Lead = k.clock.GetTime(k.Now()), model.ClusterTime(k.clock.GetLead(k.Now()).Milliseconds())
 		assignment.Lag = model.ClusterTime(k.clock.GetLag(k.Now()).Milliseconds())
+		k.addTrustedTime(&assignment, node)
 	} else {
 		assignment.Provisional = k.getProvisionalTime(node)
 		if reading, isKnown := k.readings[node]; isKnown && k.latest-reading > Tolerance {

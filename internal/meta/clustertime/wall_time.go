@@ -83,7 +83,7 @@ func (k *Keeper) getOwnOffset() Offset {
 }
 
 func (k *Keeper) ListClockConditions() (conditions []api.Condition) {
-	clock := &k.clock
+	clock, conditions := &k.clock, k.listJumpConditions()
 	addCondition := func(subject, format string, difference time.Duration) {
 		if difference.Abs() > maxClockError {
 			conditions = append(conditions, api.NewCondition(api.ConditionClockWrong, subject, fmt.Sprintf(format, difference.Round(time.Second))))

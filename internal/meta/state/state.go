@@ -83,7 +83,9 @@ func (s *State) applyCommand(revision model.Revision, command *Command, applyCha
 	}
 	revision = s.addRevision(revision, command.Start)
 	s.Applied, s.Rollback = revision, cmp.Or(s.Rollback, command.Rollback)
-	s.Time = max(s.Time, command.Time)
+	if command.Time != 0 {
+		s.Time, s.ClockJump = max(s.Time, command.Time), command.ClockJump
+	}
 	s.applyConfirmation(command)
 	if command.Rebuild != nil {
 		s.stampAll()

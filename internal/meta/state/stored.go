@@ -139,6 +139,8 @@ type State struct {
 	Confirmed model.Revision
 	// ForcedDefinition is the Definition that the last forced rebuild has stored, or nil. It needs model.ProvenHistoryVersion.
 	ForcedDefinition *model.Definition
+	// ClockJump is the unconfirmed jump ahead of the wall clocks when Time was committed, or 0. It needs model.ClockJumpVersion.
+	ClockJump time.Duration
 }
 
 // Change replaces the record whose epoch precedes Record's.
@@ -215,4 +217,6 @@ type Command struct {
 	Lineage *model.Lineage
 	// EndedRuns accompanies Registrations. It needs model.MarkContentVersion.
 	EndedRuns []EndedRun
+	// ClockJump replaces State.ClockJump if Time is not 0.
+	ClockJump time.Duration
 }

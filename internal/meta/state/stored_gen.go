@@ -211,8 +211,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 28
+	o = append(o, 0xdc, 0x0, 0x1c)
 	o = msgp.AppendUint64(o, z.Stamp)
 	o = msgp.AppendString(o, z.Rollback)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Registrations)))
@@ -391,6 +391,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendDuration(o, z.ClockJump)
 	return
 }
 
@@ -915,6 +916,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClockJump, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClockJump")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1010,6 +1019,7 @@ func (z *Command) Msgsize() (s int) {
 	for za0013 := range z.EndedRuns {
 		s += z.EndedRuns[za0013].Msgsize()
 	}
+	s += msgp.DurationSize
 	return
 }
 
@@ -2233,8 +2243,8 @@ func (z RunStart) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -2324,6 +2334,7 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendDuration(o, z.ClockJump)
 	return
 }
 
@@ -2540,6 +2551,14 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClockJump, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClockJump")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -2584,5 +2603,6 @@ func (z *State) Msgsize() (s int) {
 	} else {
 		s += z.ForcedDefinition.Msgsize()
 	}
+	s += msgp.DurationSize
 	return
 }

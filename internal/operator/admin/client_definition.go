@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 )
@@ -29,4 +30,9 @@ func (c *Client) SetSettings(ctx context.Context, assignments []string) (*api.Se
 // FinalizeUpgrade raises the cluster version to the highest that every process supports.
 func (c *Client) FinalizeUpgrade(ctx context.Context) (*api.Upgrade, error) {
 	return callLeader[api.Upgrade](ctx, c, api.PathFinalizeUpgrade, api.Request{})
+}
+
+// ConfirmClockJump accepts a jump of the wall clocks, if they are close to present.
+func (c *Client) ConfirmClockJump(ctx context.Context, present time.Time) (*api.ClockJump, error) {
+	return callLeader[api.ClockJump](ctx, c, api.PathConfirmClock, api.Request{Time: present})
 }

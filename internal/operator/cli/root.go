@@ -73,6 +73,7 @@ Exit codes: 0 done; 1 failed or refused; 2 wrong usage; 3 the command ran, and n
 		newRecommissionCommand(),
 		newRebuildCommand(),
 		newSettingsCommand(),
+		newClockCommand(),
 		newUpgradeCommand(),
 	)
 	addGroup(root, "Run a cluster:",

@@ -127,6 +127,7 @@ func TestRestoreKeepsExpiriesAndTheClusterTime(t *testing.T) {
 		target.requireValues(expiring, unflushed)
 		target.ShiftAllWallClocks(year + 2*time.Hour)
 		target.Run(4 * observationPeriod)
+		target.confirmClockJump(2 * time.Hour)
 		target.requireAbsent(expiring, unflushed)
 	})
 }

@@ -50,6 +50,7 @@ func TestElectionDoesNotRewindAClusterTimeThatIsAhead(t *testing.T) {
 		first := s.writeExpiringKey(time.Minute)
 		s.ShiftAllWallClocks(time.Hour)
 		s.Run(observationPeriod)
+		s.confirmClockJump(time.Hour)
 		s.requireAbsent(first)
 		s.ShiftAllWallClocks(-time.Hour)
 		s.Run(20 * time.Second)

@@ -55,6 +55,9 @@ func (s *schedule) checkLiveness() error {
 		if s.GetState().Policy.Paused {
 			_, _ = s.SetRebuild(api.RebuildChange{Paused: new(false)})
 		}
+		if s.wallClocks.worst == history.ManyClocksWrong && s.HasClockJump() { // No schedule corrects a jump of all clocks.
+			_, _ = s.ConfirmClockJump(s.wallClocks.offset)
+		}
 		if s.options.Manual {
 			_, _ = s.Recover()
 		}

@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 )
 
@@ -61,3 +64,17 @@ func (c *Cluster) synchronizeWallClocks() {
 
 // GetTrueWallTime returns what a correct wall clock shows, in Unix nanoseconds.
 func (c *Cluster) GetTrueWallTime() int64 { return wallClockOrigin + int64(c.now) }
+
+// HasClockJump reports whether the leader's status has api.ConditionClockJumped.
+func (c *Cluster) HasClockJump() bool {
+	return c.GetLeader() != nil && slices.ContainsFunc(c.GetLeader().GetStatus().Conditions, func(condition api.Condition) bool {
+		return condition.Kind == api.ConditionClockJumped
+	})
+}
+
+// ConfirmClockJump is `salvor clock confirm` on a machine whose clock is wrong by clockError.
+func (c *Cluster) ConfirmClockJump(clockError time.Duration) (api.ClockJump, error) {
+	return RunCommand(c, func(leader *meta.Leader, done func(api.ClockJump, error)) {
+		done(leader.ConfirmClockJump(time.Unix(0, c.GetTrueWallTime()).Add(clockError)))
+	})
+}

@@ -1,0 +1,60 @@
+- name: only_the_earlier_time_is_committed
+  file: meta/clustertime/jumps.go
+  text: 'k.clock.offset-max(k.trusted.getJump(), 0)'
+  replacement: 'k.clock.offset'
+  package: testing/incident
+  test: TestNoHistoryOfTheClocksExpiresAKeyEarly
+- name: time_to_live_counts_from_the_later_time
+  file: meta/clustertime/jumps.go
+  text: 'k.clock.offset-min(k.trusted.getJump(), 0)'
+  replacement: 'k.clock.offset'
+  package: testing/incident
+  test: TestJumpBackAndItsCorrectionShortenNoTTL
+- name: new_leader_asks_the_nodes_for_the_former_time
+  file: meta/clustertime/jumps.go
+  text: 'report.Trusted != 0'
+  replacement: 'false'
+  package: testing/incident
+  test: TestJumpOfAllClocksInARunningCluster
+- name: jump_outlasts_a_restart
+  file: meta/clustertime/jumps.go
+  text: 'return min(jump, distance)'
+  replacement: 'return 0'
+  package: testing/incident
+  test: TestJumpOfAllClocksInARunningCluster
+- name: stored_jump_ends_with_clocks_that_have_gone_back
+  file: meta/clustertime/jumps.go
+  text: 'distance < jump/2'
+  replacement: 'false'
+  package: testing/incident
+  test: TestJumpThatIsCorrectedDuringAnOutageNeedsNoConfirmation
+- name: large_jump_refuses_a_time_to_live
+  file: meta/clustertime/jumps.go
+  text: '> maxExpiryDelay'
+  replacement: '> maxExpiryDelay && false'
+  package: testing/incident
+  test: TestLargeJumpRefusesATimeToLive
+- name: confirmation_needs_the_operators_time
+  file: meta/clustertime/jumps.go
+  text: 'wallTime.Sub(present).Abs() > maxClockError'
+  replacement: 'false'
+  package: testing/incident
+  test: TestConfirmationOfClocksThatWereJustCorrectedIsRefused
+- name: monotonic_clock_confirms_a_return
+  file: meta/clustertime/jumps.go
+  text: 'min(own, trusted.offset)'
+  replacement: 'min(own, own)'
+  package: testing/incident
+  test: TestReturnOfTheNodesClocksEndsAJumpAlthoughTheLeadersStaysAhead
+- name: only_a_jump_after_a_restart_is_accepted
+  file: meta/clustertime/trusted_clock.go
+  text: 'hasStepped && now < c.correctionEndsAt'
+  replacement: 'hasStepped'
+  package: testing/incident
+  test: TestOnlyAJumpSoonAfterARestartEndsByItself
+- name: later_witness_refutes_a_jump
+  file: meta/clustertime/trusted_clock.go
+  text: 'c.getJump() != 0 && c.hasConsistentWitness(now)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestNodeThatMissedAConfirmationRevivesNoJump
