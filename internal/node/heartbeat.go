@@ -20,6 +20,9 @@ type leaseState struct {
 	// sequence is the last renewal requested. sentAt holds the send times of the newest ones, by sequence.
 	sequence uint64
 	sentAt   [64]time.Duration
+	// sentWallTimes is sentAt by the wall clock, and wallExpiry is expiresAt by it, in Unix nanoseconds.
+	sentWallTimes [64]int64
+	wallExpiry    int64
 	// renewed is the newest renewed heartbeat, or 0. The periods that it granted start at renewedAt, and end at expiresAt and isolatedAt.
 	renewed                          uint64
 	renewedAt, expiresAt, isolatedAt time.Duration
@@ -36,9 +39,10 @@ type leaseState struct {
 	donations     donationReport
 }
 
-// HasLease reports whether the node may serve reads without asking its backups.
+// HasLease reports whether the node may serve reads without asking its backups. The lease must hold on both clocks, because a
+// hypervisor can stop the monotonic one and set the wall clock when the machine resumes.
 func (n *Node) HasLease() bool {
-	return n.lease.renewed != 0 && n.driver.Now() < n.lease.expiresAt
+	return n.lease.renewed != 0 && n.driver.Now() < n.lease.expiresAt && n.driver.GetWallTime() < n.lease.wallExpiry
 }
 
 // IsIsolated reports whether the node refuses all client requests for lack of a renewal.
@@ -156,7 +160,7 @@ func (n *Node) handleAssignment(assignment *wire.Assignment) {
 	if sequence := assignment.Renewal; sequence > lease.renewed && lease.sequence-sequence < uint64(len(lease.sentAt)) {
 		sentAt := lease.sentAt[sequence%uint64(len(lease.sentAt))]
 		lease.renewed, lease.expiresAt, lease.isolatedAt = sequence, sentAt+assignment.Lease, sentAt+assignment.IsolationTimeout
-		lease.renewedAt = sentAt
+		lease.renewedAt, lease.wallExpiry = sentAt, lease.sentWallTimes[sequence%uint64(len(lease.sentAt))]+int64(assignment.Lease)
 		n.applyCurrentTime(assignment.Time, sentAt)
 	}
 }
@@ -262,6 +266,7 @@ func (n *Node) sendHeartbeat(now time.Duration) {
 	lease := &n.lease
 	lease.sequence++
 	lease.sentAt[lease.sequence%uint64(len(lease.sentAt))] = now
+	lease.sentWallTimes[lease.sequence%uint64(len(lease.sentAt))] = n.driver.GetWallTime()
 	lease.nextHeartbeatAt = now + model.GetHeartbeatInterval(n.options.Settings.Lease) - TickInterval/2
 	if n.HasSpace() {
 		n.appendLazily(n.saveRevision)

@@ -83,7 +83,7 @@ func (e *evidence) findUnheardCause(name string, registered *metastate.NodeRecor
 func (e *evidence) getUnheardLeasePeriod(logged *metastate.State) time.Duration {
 	periods, unheardCount := e.mergeDefinitions(&model.Lineage{}, logged.Definition), 0
 	for node, name := range logged.Definition.NodeNames {
-		if name != "" && e.findDisk(name) == nil && !isRetired(logged, model.NodeID(node)) {
+		if name != "" && !e.hasMachineAnswered(name, logged.GetNode(model.NodeID(node))) && !isRetired(logged, model.NodeID(node)) {
 			unheardCount++
 		}
 	}
@@ -95,6 +95,12 @@ func (e *evidence) getUnheardLeasePeriod(logged *metastate.State) time.Duration 
 	default:
 		return periods.FormerIsolationTimeout
 	}
+}
+
+// hasMachineAnswered reports whether the disk of the registered run has answered. Another disk may be in another machine.
+func (e *evidence) hasMachineAnswered(name string, registered *metastate.NodeRecord) bool {
+	held := e.findDisk(name)
+	return held != nil && (held.continuesRun(registered.Address.Run) || e.findUnheardCause(name, registered) == "")
 }
 
 // isRetired reports whether node is decommissioned and has no copy, so that no entry after state gives it a role.

@@ -58,3 +58,15 @@
   replacement: 'false'
   package: testing/incident
   test: TestNodeThatMissedAConfirmationRevivesNoJump
+- name: lease_ends_by_the_wall_clock
+  file: node/heartbeat.go
+  text: ' && n.driver.GetWallTime() < n.lease.wallExpiry'
+  replacement: ''
+  package: testing/incident
+  test: TestLeaseEndsByTheWallClockIfTheMonotonicOneHasStopped
+- name: proven_rebuild_outlasts_the_lease_of_a_replaced_machine
+  file: meta/reconstruction/proof.go
+  text: '(held.continuesRun(registered.Address.Run) || e.findUnheardCause(name, registered) == "")'
+  replacement: 'true'
+  package: testing/incident
+  test: TestProvenRebuildOutlastsTheLeaseOfAReplacedMachine
