@@ -103,6 +103,8 @@ const (
 	LinkCheckVersion ClusterVersion = 5
 	// AwaitedCopyVersion permits Evidence.Awaited and wire.Assignment.DownNodes.
 	AwaitedCopyVersion ClusterVersion = 5
+	// ArchiveSpoolVersion permits the files with unarchived entries that exceed a node's memory.
+	ArchiveSpoolVersion ClusterVersion = 5
 	// ClockJumpVersion permits the trusted time in wire.TimeAssignment and wire.TimeReport, and the jump of the clocks in the metadata.
 	ClockJumpVersion ClusterVersion = 5
 	// DonationCandidateVersion permits wire.EntryRequest.ID, and with it the other fields of a salvage's requests and replies.

@@ -25,6 +25,7 @@ type archiveState struct {
 	// archiver is nil if url is empty.
 	archiver *archiver.Archiver
 	backlog  backlog.Backlog
+	spool    *backlog.Spool
 	racks    rackSurvey
 	// isBacklogLogged is logsBacklog for the definition of the last tick, or for the stored one.
 	isBacklogLogged bool
@@ -69,7 +70,7 @@ func (n *Node) updateArchiver() {
 	}
 	if state.url, state.archiver = definition.Settings.Archive, nil; state.url != "" {
 		cluster := archive.FormatClusterName(n.options.ClusterID, definition.Origin)
-		host := archiver.Host{Environment: &n.env, Lineage: n.lineage.Get(), Backlog: &state.backlog, Reads: &state.reads, SendMessage: n.driver.SendLive}
+		host := archiver.Host{Environment: &n.env, Lineage: n.lineage.Get(), Backlog: &state.backlog, Spool: state.spool, Reads: &state.reads, SendMessage: n.driver.SendLive}
 		state.archiver = archiver.New(host, n.openOwnStore(state.url, cluster), cluster, access.Options)
 	}
 }
@@ -83,9 +84,11 @@ func (n *Node) tickArchive() {
 	state.readError = readError
 	if n.updateArchiver(); state.archiver == nil {
 		state.backlog = backlog.Backlog{}
+		n.tickSpool()
 		return
 	}
 	state.archiver.Tick(n.replicas, n.env.CommittedTime, n.lease.applied)
+	n.tickSpool()
 	n.logBacklogRemovals()
 	switch cause := state.archiver.GetStats().Error; {
 	case cause != "" && !state.isFailing:

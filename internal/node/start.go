@@ -40,6 +40,7 @@ func Start(driver Driver, options Options) (*Node, error) {
 	if err := n.openLog(&found, scan, protection, slices.Contains(names, AcceptFile)); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
+	n.openSpool()
 	n.identity.startup = wire.Startup{Started: started, Replayed: driver.GetWallTime()}
 	n.beginRegistration()
 	return n, nil

@@ -52,6 +52,9 @@ type Archiver struct {
 	sendMessage              func(model.NodeID, wire.Message)
 	cursorsRequestedAt       time.Duration
 	isUploadingUnclaimedItem bool
+	spool                    *backlog.Spool
+	spoolFailure             failure
+	isClosed                 bool
 
 	batches   batchState
 	jobs      jobState
@@ -66,6 +69,7 @@ type Host struct {
 	Environment *replica.Environment
 	Lineage     *model.Lineage
 	Backlog     *backlog.Backlog
+	Spool       *backlog.Spool
 	Reads       *ReadMonitor
 	SendMessage func(model.NodeID, wire.Message)
 }
@@ -75,7 +79,7 @@ func New(host Host, store archive.Store, cluster string, options Options) *Archi
 	env := host.Environment
 	a := &Archiver{env: env, lineage: host.Lineage, options: options, store: &countingStore{Store: store}, byPartition: map[model.PartitionID]*stream{}}
 	a.archive, a.tablePool = archive.New(a.store, cluster, options.Concurrency), env.Tables.NewWorkerPool(maxJobCount)
-	a.backlog, a.sendMessage = host.Backlog, host.SendMessage
+	a.backlog, a.spool, a.sendMessage = host.Backlog, host.Spool, host.SendMessage
 	a.reader = archive.New(host.Reads.WrapStore(store), cluster, options.Concurrency)
 	// An earlier Archiver of this run has used lower sequences.
 	a.batches.sequence = uint64(env.Now() / time.Microsecond)
@@ -96,13 +100,17 @@ func (a *Archiver) Tick(replicas []*replica.Replica, clusterTime model.ClusterTi
 	a.trimFormerStreams()
 	a.maybeStartBatch()
 	a.maybeUploadUnclaimedItem()
+	a.maybeUploadSpool()
 	a.uploadApprovedSeals(replicas)
 	a.releasePinsIfSpaceIsLow()
 	a.startJobs()
 }
 
 // Close releases the pinned tables. Running requests still finish.
-func (a *Archiver) Close() { a.updateStreams(nil) }
+func (a *Archiver) Close() {
+	a.isClosed = true
+	a.updateStreams(nil)
+}
 
 // GetStats returns the current figures.
 func (a *Archiver) GetStats() *wire.ArchiveStats {

@@ -61,7 +61,10 @@ func (a *Archiver) trimBacklog(replicas []*replica.Replica) {
 		}
 	}
 	// One flush can release a whole memory table.
-	a.backlog.LimitSize(2*a.getBufferLimit(), func(partition model.PartitionID) bool { return a.byPartition[partition] != nil })
+	excess := a.backlog.LimitSize(2*a.getBufferLimit(), func(partition model.PartitionID) bool { return a.byPartition[partition] != nil })
+	if a.env.Identity.Definition.HasVersion(model.ArchiveSpoolVersion) {
+		a.spool.AddItems(excess, 2*a.getBufferLimit())
+	}
 }
 
 // isItemVoid reports whether a seal excludes every entry of item. A server's cursor passes those only with its next write.
@@ -113,13 +116,30 @@ func (a *Archiver) maybeUploadUnclaimedItem() {
 	if a.isUploadingUnclaimedItem || a.batches.failure.err != nil || !a.exchangesCursors() {
 		return
 	}
-	item, cutoff := a.backlog.TakeUnclaimedItem(a.env.Now(), claimTimeout), a.getCutoff()
+	item := a.backlog.TakeUnclaimedItem(a.env.Now(), claimTimeout)
 	if item == nil {
 		return
 	}
 	a.isUploadingUnclaimedItem = true
-	checkBranch := a.newBranchCheck()
-	a.runRequests(func() error {
+	upload := a.newItemUpload()
+	a.runRequests(func() error { return upload(item) }, func() { a.backlog.RemoveItem(item) }, func(error) { a.isUploadingUnclaimedItem = false })
+}
+
+// maybeUploadSpool stores the spool's files one after another. No stream has their entries, since it continues from those in memory.
+func (a *Archiver) maybeUploadSpool() {
+	if a.isClosed || a.batches.isEnded || a.batches.failure.err != nil || !a.spoolFailure.isRetryDue(a.env.Now()) {
+		return
+	}
+	a.spool.UploadNextFile(a.newItemUpload(), func(err error) {
+		a.spoolFailure.setResult(err, a.env.Now())
+		a.maybeUploadSpool()
+	})
+}
+
+// newItemUpload returns the requests that store those entries of an item which the archive needs.
+func (a *Archiver) newItemUpload() func(*replica.ReleasedEntries) error {
+	checkBranch, cutoff := a.newBranchCheck(), a.getCutoff()
+	return func(item *replica.ReleasedEntries) error {
 		if err := checkBranch(); err != nil {
 			return err
 		}
@@ -130,5 +150,5 @@ func (a *Archiver) maybeUploadUnclaimedItem() {
 			chunks, entries = append(chunks, encoder.EncodeChunk(item.Partition, after, first)), entries[len(first):]
 		}
 		return a.reader.PutMissingChunks(chunks, cutoff)
-	}, func() { a.backlog.RemoveItem(item) }, func(error) { a.isUploadingUnclaimedItem = false })
+	}
 }

@@ -43,12 +43,13 @@ type syncTarget struct {
 func (a *Archiver) StartSync() {
 	a.sync.generation++
 	a.backlog.AwaitItems()
+	a.spool.AwaitItems()
 }
 
 // IsSyncAwaitingBacklog reports whether the archive may lack entries that the node had released before the last sync. They
 // can fill a gap before the start of their server's stream.
 func (a *Archiver) IsSyncAwaitingBacklog() bool {
-	return a.exchangesCursors() && a.backlog.HasAwaitedItem()
+	return a.exchangesCursors() && (a.backlog.HasAwaitedItem() || a.spool.HasAwaitedItem())
 }
 
 // PollSync continues the last sync, and returns the partitions that are done.

@@ -1,7 +1,7 @@
 // Package backlog keeps the entries that a checkpoint has replaced, until the archive has them.
 //
 // Every copy of a partition keeps them, in memory and in its node's log. An entry leaves only when a server confirms its upload,
-// when this node has found it in the store or uploaded it, or when the backlog exceeds its limit.
+// when this node has found it in the store or uploaded it, or for the Spool when the backlog exceeds its limit.
 package backlog
 
 import (
@@ -130,8 +130,8 @@ func (b *Backlog) TakeUnclaimedItem(now, timeout time.Duration) *replica.Release
 	return new(oldest.ReleasedEntries)
 }
 
-// LimitSize removes the oldest items beyond maxSize bytes, first those of the partitions that the node does not serve.
-func (b *Backlog) LimitSize(maxSize int64, isServed func(model.PartitionID) bool) {
+// LimitSize removes and returns the oldest items beyond maxSize bytes, first those of the partitions that the node does not serve.
+func (b *Backlog) LimitSize(maxSize int64, isServed func(model.PartitionID) bool) (removed []replica.ReleasedEntries) {
 	excessSize := -maxSize
 	for index := range b.items {
 		excessSize += b.items[index].Size
@@ -142,9 +142,11 @@ func (b *Backlog) LimitSize(maxSize int64, isServed func(model.PartitionID) bool
 				return false
 			}
 			excessSize -= kept.Size
+			removed = append(removed, kept.ReleasedEntries)
 			return true
 		})
 	}
+	return removed
 }
 
 // FindStart returns the oldest position from which the backlog leads to the replica's checkpoint.

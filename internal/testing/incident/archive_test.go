@@ -159,10 +159,8 @@ func TestFailedStoreDelaysNoWriteAndTheArchiveCatchesUp(t *testing.T) {
 		require.True(s.t, s.isRestorable(before))
 		result := s.verifyArchive(false)
 		require.True(s.t, result.IsIntact())
-		require.Len(s.t, result.Gaps, 1, "the outage outlasted the node's memory")
-		_, gaps, err := s.openArchive().PlanRestore(result.Gaps[0].To.UnixNano() - 1)
-		require.NoError(s.t, err)
-		require.Equal(s.t, result.Gaps, gaps)
+		require.NoError(s.t, s.SyncArchive())
+		require.Empty(s.t, s.verifyArchive(false).Gaps, "the outage outlasted the nodes' memory, but not their disks")
 	})
 }
 

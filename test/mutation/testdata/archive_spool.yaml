@@ -1,0 +1,18 @@
+- name: excess_of_the_backlog_goes_to_files
+  file: node/archiver/backlog.go
+  text: 'a.spool.AddItems(excess, 2*a.getBufferLimit())'
+  replacement: '_ = excess'
+  package: testing/incident
+  test: TestLongOutageOfTheStoreLeavesNoGap
+- name: sync_awaits_the_spool
+  file: node/archiver/sync.go
+  text: ' || a.spool.HasAwaitedItem()'
+  replacement: ''
+  package: testing/incident
+  test: TestSyncAwaitsTheSpool
+- name: spool_yields_its_space
+  file: node/backlog/spool.go
+  text: 'spareSize < 0 && len(s.files) > 0 && !s.isRemoving'
+  replacement: 'false'
+  package: testing/incident
+  test: TestSpoolYieldsItsSpaceAndLeavesAReportedGap
