@@ -33,6 +33,16 @@ func TestLeaseEndsByTheWallClockIfTheMonotonicOneHasStopped(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) { require.False(s.t, s.readAfterStoppedClocks(false)) })
 }
 
+func TestLeaseEndsByTheMonotonicClockIfTheWallClockHasGoneBack(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.Isolate(s.a.Address())
+		s.Run(quietPeriod)
+		s.a.ShiftWallClock(-year)
+		s.waitForWriteSet(s.b, s.c)
+		require.False(s.t, s.a.HasLease())
+	})
+}
+
 func TestPrimaryWhoseClocksHaveAllStopped(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		knownbug.ExpectSymptom(s.t, 2109, s.readAfterStoppedClocks(true), "the former primary has served an overwritten value")

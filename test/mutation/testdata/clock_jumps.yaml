@@ -70,3 +70,9 @@
   replacement: 'true'
   package: testing/incident
   test: TestProvenRebuildOutlastsTheLeaseOfAReplacedMachine
+- name: lease_ends_by_the_monotonic_clock
+  file: node/heartbeat.go
+  text: 'n.driver.Now() < n.lease.expiresAt'
+  replacement: 'true'
+  package: testing/incident
+  test: TestLeaseEndsByTheMonotonicClockIfTheWallClockHasGoneBack

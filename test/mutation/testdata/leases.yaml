@@ -77,7 +77,7 @@
   simulation: caught
 - name: lease_expires
   file: node/heartbeat.go
-  text: 'n.driver.Now() < n.lease.expiresAt'
+  text: 'n.driver.Now() < n.lease.expiresAt && n.driver.GetWallTime() < n.lease.wallExpiry'
   replacement: 'true'
   package: testing/incident
   test: TestIncident33EveryEarlierLeaseIsWaitedOut
