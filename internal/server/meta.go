@@ -73,6 +73,8 @@ type metaServer struct {
 	lastConnection uint64
 	// subscribers maps each routing connection to its RoutingRequest.LeaderOnly.
 	subscribers map[*transport.Conn]bool
+	// redirected holds the routing connections that get the routes once this member leads.
+	redirected map[*transport.Conn]struct{}
 	// listSubscribers holds the routing connections that have asked for member lists.
 	listSubscribers map[*transport.Conn]struct{}
 	encodedRoutes   routingCache
@@ -85,7 +87,8 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	s := &metaServer{
 		processClock: options.newClock(), cluster: cluster, name: options.Name, logger: options.Logger, exitSignal: make(exitSignal, 1),
 		nodeConns: make(map[uint64]*transport.Conn), listSubscribers: make(map[*transport.Conn]struct{}),
-		subscribers: make(map[*transport.Conn]bool), clientMemory: transport.NewMemoryPool(clientMemorySize),
+		subscribers: make(map[*transport.Conn]bool), redirected: make(map[*transport.Conn]struct{}),
+		clientMemory: transport.NewMemoryPool(clientMemorySize),
 	}
 	s.contacts.heardAt = make(map[string]time.Duration)
 	s.service = meta.NewService(s, cluster, options.Logger)
@@ -223,6 +226,9 @@ func (s *metaServer) BecomeLeader(term uint64) {
 		s.updateMemberList() // The first answers must not wait for its period.
 		s.service.BecomeLeader(term, newRandomID())
 		s.announceTerm(term)
+		for conn := range s.redirected {
+			s.addSubscriber(conn, true)
+		}
 	})
 }
 
@@ -338,18 +344,25 @@ func (s *metaServer) serveSubscriber(conn *transport.Conn) {
 		case request.LeaderOnly && s.term == 0:
 			s.redirectSubscriber(conn)
 		default:
-			s.subscribers[conn] = request.LeaderOnly
-			conn.Send(s.encodedRoutes.getMessage(s.service.GetRoutes()))
+			s.addSubscriber(conn, request.LeaderOnly)
 		}
 	})
 	s.loop.run(func() {
 		delete(s.subscribers, conn)
+		delete(s.redirected, conn)
 		delete(s.listSubscribers, conn)
 	})
 }
 
+func (s *metaServer) addSubscriber(conn *transport.Conn, leaderOnly bool) {
+	delete(s.redirected, conn)
+	s.subscribers[conn] = leaderOnly
+	conn.Send(s.encodedRoutes.getMessage(s.service.GetRoutes()))
+}
+
 func (s *metaServer) redirectSubscriber(conn *transport.Conn) {
 	delete(s.subscribers, conn)
+	s.redirected[conn] = struct{}{}
 	// A client replaces its cached routes with those of a follower that names a leader. They may be from a restored disk.
 	redirect := &wire.Redirect{}
 	if s.firstLeaderAt != 0 && s.Now()-s.firstLeaderAt >= firstLeaderDelay {

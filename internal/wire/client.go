@@ -189,6 +189,7 @@ func (s PartitionState) String() string {
 // sends every route at once, then each change, and an empty RoutingReply at least once a second.
 type RoutingRequest struct {
 	// LeaderOnly makes a member that is not the leader answer with Redirect, also when it loses leadership.
+	// The connection stays open: the request may be repeated, and the member sends the routes if it becomes the leader.
 	LeaderOnly bool
 }
 

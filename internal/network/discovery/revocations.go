@@ -2,7 +2,9 @@ package discovery
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
@@ -15,7 +17,7 @@ const (
 	// revocationTimeout bounds the delay of a command or client whose members are silent.
 	revocationTimeout = time.Second
 	// RevocationInterval separates the later requests of a client for the revocations.
-	RevocationInterval = 10 * time.Second
+	RevocationInterval = 30 * time.Second
 )
 
 // FetchRevocations gives the credential of a command or a client the revocations that the members and some nodes know. It returns once
@@ -51,10 +53,10 @@ func (d *Directory) FollowRevocations(ctx context.Context) {
 			continue
 		}
 		askedAt = time.Now()
-		members := d.ListMembers()
-		go d.fetchRevocationsOf(ctx, members[rand.N(len(members))].Address, credentials.RoleMeta)
-		for address, role := range d.pickNodes(1) {
-			go d.fetchRevocationsOf(ctx, address, role)
+		roles := d.pickProcesses(commandNodeCount)
+		addresses := slices.Collect(maps.Keys(roles))
+		for _, index := range rand.Perm(len(addresses))[:min(2, len(addresses))] {
+			go d.fetchRevocationsOf(ctx, addresses[index], roles[addresses[index]])
 		}
 	}
 }

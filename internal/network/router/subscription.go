@@ -24,8 +24,10 @@ const (
 	silenceTimeout = 2500 * time.Millisecond
 	// suspicionTimeout is the silence of a leader, which sends a reply every 500 ms, after which another may replace it.
 	suspicionTimeout = 650 * time.Millisecond
-	// probeInterval separates the attempts on one member while no leader sends routes.
-	probeInterval = 20 * time.Millisecond
+	// probeInterval separates the dials of one member while no leader sends routes. A member that answers is asked again on the same
+	// connection, at intervals that double up to maxRepetitionInterval. It sends its routes unasked once it leads.
+	probeInterval         = 20 * time.Millisecond
+	maxRepetitionInterval = 500 * time.Millisecond
 	// A Router without a request for idleTimeout is idle. Every node of a cluster may hold one, and each attempt costs a member a
 	// handshake and all routes. So it keeps a silent stream until silenceTimeout, and separates its attempts by
 	// idleProbeInterval plus up to idleProbeDelayPerNode for each node (journal/leader-load-of-many-nodes.md).
@@ -34,6 +36,9 @@ const (
 	idleProbeDelayPerNode = 4 * time.Millisecond
 	// followerDelay is how long the leader may take to answer before a follower is used.
 	followerDelay = 100 * time.Millisecond
+	// cachedFollowerDelay is how long a follower must name a leader that sends nothing, before it replaces cached routes. It exceeds the
+	// time for which followers name a dead leader, so a failover makes no client dial them.
+	cachedFollowerDelay = 1500 * time.Millisecond
 )
 
 // subscription keeps a Router's routes current. One goroutine per metadata member asks that member for
@@ -47,6 +52,8 @@ type subscription struct {
 	searchStart time.Time
 	// leaderSeenAt is when a leader last replied or a member named one, or when the subscription began.
 	leaderSeenAt time.Time
+	// leaderRepliedAt is when a listed leader last replied, or zero.
+	leaderRepliedAt time.Time
 }
 
 // routeStream is one connection to a member.
@@ -107,17 +114,23 @@ func (s *subscription) hasLeader() bool {
 
 func (s *subscription) followMember(ctx context.Context, member config.Meta) {
 	var hasFollowerStream atomic.Bool
+	namedLeader, namedAt := "", time.Time{}
+	handleRedirect := func(redirect *wire.Redirect) {
+		if redirect.Leader != namedLeader {
+			namedLeader, namedAt = redirect.Leader, time.Now()
+		}
+		s.recordRedirect(redirect)
+		s.noteMemberLeader(member, redirect)
+		if s.needsFollower(redirect, namedAt) && !hasFollowerStream.Swap(true) {
+			go func() { // The probes continue, since only their redirects show that member has lost its leader.
+				defer hasFollowerStream.Store(false)
+				s.runStream(ctx, member, false, s.recordRedirect)
+			}()
+		}
+	}
 	for ctx.Err() == nil {
 		s.waitForLeaderLoss()
-		if redirect := s.runStream(ctx, member, true); redirect != nil {
-			s.noteMemberLeader(member, redirect)
-			if s.needsFollower(redirect) && !hasFollowerStream.Swap(true) {
-				go func() { // The probes continue, since only their redirects show that member has lost its leader.
-					defer hasFollowerStream.Store(false)
-					s.runStream(ctx, member, false)
-				}()
-			}
-		}
+		s.runStream(ctx, member, true, handleRedirect)
 		s.waitForNextProbe(ctx)
 	}
 }
@@ -161,16 +174,16 @@ func (s *subscription) waitForNextProbe(ctx context.Context) {
 }
 
 // needsFollower reports whether to take routes from the member that sent redirect. A member without a
-// leader may have restarted from an old snapshot, so its routes never replace cached ones.
-func (s *subscription) needsFollower(redirect *wire.Redirect) bool {
+// leader may have restarted from an old snapshot, so its routes never replace cached ones. namedAt is when it first named that leader.
+func (s *subscription) needsFollower(redirect *wire.Redirect, namedAt time.Time) bool {
 	s.router.mutex.Lock()
 	defer s.router.mutex.Unlock()
 	return s.source.yieldsToFollower() && time.Since(s.searchStart) >= followerDelay &&
-		(redirect.Leader != "" || !s.router.hasRoutes())
+		(redirect.Leader != "" && min(time.Since(namedAt), time.Since(s.leaderRepliedAt)) >= cachedFollowerDelay || !s.router.hasRoutes())
 }
 
-// runStream applies the replies of member until the stream ends. It returns the Redirect that ended it, if any.
-func (s *subscription) runStream(ctx context.Context, member config.Meta, leaderOnly bool) *wire.Redirect {
+// runStream applies the replies of member until the stream ends.
+func (s *subscription) runStream(ctx context.Context, member config.Meta, leaderOnly bool, handleRedirect func(*wire.Redirect)) {
 	stream := &routeStream{memberName: member.Name, leaderOnly: leaderOnly}
 	stream.ctx, stream.cancel = context.WithCancel(ctx)
 	defer s.endStream(stream)
@@ -182,7 +195,7 @@ func (s *subscription) runStream(ctx context.Context, member config.Meta, leader
 		s.router.mutex.Lock()
 		defer s.router.mutex.Unlock()
 		s.router.noRoutesErr = fmt.Errorf("%w: %s: %s", errNoRoutes, member.Name, err.Error())
-		return nil
+		return
 	}
 	watchdog := time.AfterFunc(silenceTimeout, stream.cancel)
 	defer watchdog.Stop()
@@ -193,27 +206,69 @@ func (s *subscription) runStream(ctx context.Context, member config.Meta, leader
 		conn.Send(cmp.Or(known, &model.MemberList{}))
 	}
 	conn.Send(&wire.RoutingRequest{LeaderOnly: leaderOnly})
-	for {
+	redirects := make(chan struct{}, 1)
+	go s.repeatRequests(stream, redirects, func() {
+		watchdog.Reset(silenceTimeout)
+		conn.Send(&wire.RoutingRequest{LeaderOnly: leaderOnly})
+	})
+	for hasReplied := false; ; {
 		message, _ := conn.Receive()
 		if list, isList := message.(*model.MemberList); isList {
 			s.directory.UpdateList(list)
 			continue
 		}
+		watchdog.Reset(silenceTimeout)
+		if redirect, isRedirect := message.(*wire.Redirect); isRedirect {
+			if hasReplied { // The member has ceased to lead.
+				s.endStream(stream)
+			}
+			handleRedirect(redirect)
+			watchdog.Stop()
+			select {
+			case redirects <- struct{}{}:
+			default:
+			}
+			continue
+		}
 		reply, isReply := message.(*wire.RoutingReply)
 		if !isReply {
-			redirect, _ := message.(*wire.Redirect)
-			s.recordRedirect(redirect)
-			return redirect
+			return
 		}
-		watchdog.Reset(silenceTimeout)
+		hasReplied = true
 		if err := s.router.checkReply(reply); err != nil {
 			cmp.Or(s.router.endpoint.Logger, slog.Default()).Warn("ignored routes", "member", member.Name, "error", err)
 			<-stream.ctx.Done() // The watchdog limits the rate of this warning.
-			return nil
+			return
 		}
 		if !s.applyReply(stream, reply, s.directory.IsListed(member)) {
-			return nil
+			return
 		}
+	}
+}
+
+// repeatRequests calls sendRequest after each element of redirects, once no leader sends routes. Meanwhile the connection stays idle, so that
+// the loss of a leader costs the other members no handshake. Those of thousands of clients would keep them from electing the next.
+func (s *subscription) repeatRequests(stream *routeStream, redirects <-chan struct{}, sendRequest func()) {
+	for interval := probeInterval; ; interval = min(2*interval, maxRepetitionInterval) {
+		select {
+		case <-redirects:
+		case <-stream.ctx.Done():
+			return
+		}
+		if sleep.ForDuration(stream.ctx, interval/2+rand.N(interval/2)) != nil {
+			return
+		}
+		if s.hasLeader() {
+			s.waitForLeaderLoss()
+			interval = probeInterval / 2
+		}
+		s.router.mutex.Lock()
+		isSource := s.source == stream
+		s.router.mutex.Unlock()
+		if isSource || stream.ctx.Err() != nil {
+			return
+		}
+		sendRequest()
 	}
 }
 
@@ -238,6 +293,9 @@ func (s *subscription) applyReply(stream *routeStream, reply *wire.RoutingReply,
 	s.source, stream.repliedAt = stream, time.Now()
 	if stream.leaderOnly {
 		s.leaderSeenAt = time.Now()
+	}
+	if stream.isFromListedLeader() {
+		s.leaderRepliedAt = stream.repliedAt
 	}
 	s.router.applyReply(reply)
 	return true

@@ -100,6 +100,7 @@ func TestWriteThatHasWaitedHalfItsTimeoutInAnOverloadIsNotSent(t *testing.T) {
 
 func TestOverloadedPartitionGetsTheTimeoutAndFewResends(t *testing.T) {
 	cluster, router := startRouter(t)
+	routertest.WaitUntil(t, router.subscription.hasLeader) // If a follower has sent the first routes, those of the leader would end the back-off.
 	timeouts := make(chan time.Duration, 2)
 	cluster.Nodes[0].Intercept(func(request *wire.Request) *wire.Response {
 		if timeouts <- request.GetTimeout(); len(timeouts) == 1 {

@@ -184,6 +184,9 @@ func (e *Endpoint) answerHandshake(accepted net.Conn) (net.Conn, hello, error) {
 	if err = cmp.Or(compareHellos(remote, local), writeHello(conn, local)); err != nil || !local.usesTLS {
 		return conn, remote, err
 	}
+	if remote.channel == ChannelRouting {
+		defer routingHandshakes.acquireSlot()()
+	}
 	secured, err := e.authenticateDialer(conn, remote)
 	return secured, remote, err
 }

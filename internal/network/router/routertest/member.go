@@ -34,21 +34,15 @@ func (m *Member) serveSubscriber(conn *transport.Conn) {
 	if err != nil {
 		return
 	}
-	cluster, leaderOnly := m.cluster, message.(*wire.RoutingRequest).LeaderOnly
-	cluster.mutex.Lock()
-	if leaderOnly && m.isIsolated {
-		m.sendMessage(conn, &wire.Redirect{})
-	} else if leaderOnly && cluster.leader != m.name {
-		m.redirectCount++
-		m.sendMessage(conn, &wire.Redirect{Leader: cluster.leader})
-	} else {
-		m.subscribers[conn] = leaderOnly
-		m.sendMessage(conn, &wire.RoutingReply{PartitionCount: len(cluster.routes), KeyHash: cluster.Config.KeyHash, Nodes: cluster.addresses, Routes: cluster.routes})
-	}
-	cluster.mutex.Unlock()
-
+	cluster := m.cluster
+	m.answerRequest(conn, message.(*wire.RoutingRequest).LeaderOnly)
 	closed := make(chan struct{})
-	go func() { _, _ = conn.Receive(); close(closed) }()
+	go func() {
+		defer close(closed)
+		for message, err := conn.Receive(); err == nil; message, err = conn.Receive() {
+			m.answerRequest(conn, message.(*wire.RoutingRequest).LeaderOnly)
+		}
+	}()
 	for isOpen := true; isOpen; {
 		select {
 		case <-closed:
@@ -60,6 +54,22 @@ func (m *Member) serveSubscriber(conn *transport.Conn) {
 			delete(m.subscribers, conn)
 		}
 		cluster.mutex.Unlock()
+	}
+}
+
+// answerRequest sends no routes unasked after a redirect, as a member of the last release.
+func (m *Member) answerRequest(conn *transport.Conn, leaderOnly bool) {
+	cluster := m.cluster
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	if leaderOnly && m.isIsolated {
+		m.sendMessage(conn, &wire.Redirect{})
+	} else if leaderOnly && cluster.leader != m.name {
+		m.redirectCount++
+		m.sendMessage(conn, &wire.Redirect{Leader: cluster.leader})
+	} else {
+		m.subscribers[conn] = leaderOnly
+		m.sendMessage(conn, &wire.RoutingReply{PartitionCount: len(cluster.routes), KeyHash: cluster.Config.KeyHash, Nodes: cluster.addresses, Routes: cluster.routes})
 	}
 }
 
