@@ -110,13 +110,19 @@ func (c *cache) removeFile(file model.Digest) {
 	delete(c.generations, file)
 }
 
+func (c *cache) removeSummary(file model.Digest) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lists[classSummary].entries.Remove(cacheKey{file: file})
+}
+
 func (c *cache) getDataBlockKey(file model.Digest, offset int64) cacheKey {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return cacheKey{file, offset, c.generations[file]}
 }
 
-// invalidateDataBlocks makes the cached data blocks of file unreachable, and those of reads in progress too. An approval deletes
+// invalidateDataBlocks makes the cached data and index blocks of file unreachable, and those of reads in progress too. An approval deletes
 // the keys of a lost block, so they must not read as intact once the damage is known.
 func (c *cache) invalidateDataBlocks(file model.Digest) {
 	c.mutex.Lock()

@@ -183,9 +183,7 @@ func (c *cursor) getBlock(parent *rowblk.IndexIter, read func(block.Handle) ([]b
 	}
 	key, usesCache := cacheKey{file: c.file.Digest, offset: int64(location.Offset)}, c.mode != readSequential
 	if usesCache {
-		if key.offset < c.file.DataSize {
-			key = c.store.cache.getDataBlockKey(key.file, key.offset)
-		}
+		key = c.store.cache.getDataBlockKey(key.file, key.offset)
 		if content, isCached := c.store.cache.get(classBlock, key); isCached {
 			return content, nil
 		}

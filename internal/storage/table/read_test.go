@@ -81,6 +81,7 @@ func TestKeysBelowALostPageFailOnceItIsKnown(t *testing.T) {
 		for _, offset := range layout.GetOffsets(page) {
 			data[offset]++
 		}
+		data[50*file.BlockSize]++ // The blocks below the page no longer determine it.
 	})
 	store := openStore(t, disk, Options{})
 	_, _, err := store.Get(testPartition, manifest, formatKey(0))

@@ -56,7 +56,11 @@ func (v *verifier) loadPage(block int64) ([]byte, error) {
 		return page, nil
 	}
 	page := make([]byte, v.layout.BlockSize)
-	if err := v.readBlock(block, page); err != nil {
+	err := v.readBlock(block, page)
+	if corruption := AsCorruption(err); corruption != nil && corruption.Block == block && v.store.getState(GetKey(v.partition, &v.descriptor)) == stateComplete {
+		err = v.rebuildPage(block, page)
+	}
+	if err != nil {
 		return nil, err
 	}
 	v.store.pages.Add(key, page)

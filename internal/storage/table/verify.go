@@ -82,7 +82,8 @@ func (h *handle) classifySuspects(suspects []int64, restores bool) (bad, degrade
 		defer h.entry.repairMutex.Unlock()
 	}
 	// The page cache of a partial file may hold what a failed sync has lost, and a fetch copies that again.
-	source := verifier{handle: h, readsDevice: !restores || h.store.GetPresence(GetKey(h.partition, &h.descriptor)) != wire.FileComplete}
+	canRestore := restores && h.store.GetPresence(GetKey(h.partition, &h.descriptor)) == wire.FileComplete
+	source := verifier{handle: h, readsDevice: !canRestore}
 	buffer := make([]byte, h.layout.BlockSize)
 	for index := 0; index < len(suspects) && err == nil; index++ {
 		block := suspects[index]
@@ -90,7 +91,13 @@ func (h *handle) classifySuspects(suspects []int64, restores bool) (bad, degrade
 			bad = append(bad, block)
 			continue
 		}
-		err = source.readBlock(block, buffer)
+		if canRestore && h.layout.IsPage(block) {
+			var page []byte
+			page, err = source.loadPage(block)
+			copy(buffer, page)
+		} else {
+			err = source.readBlock(block, buffer)
+		}
 		if corruption := AsCorruption(err); corruption != nil {
 			bad, err = append(bad, corruption.Block), nil
 			continue
@@ -106,7 +113,9 @@ func (h *handle) classifySuspects(suspects []int64, restores bool) (bad, degrade
 	if err != nil {
 		return nil, nil, err
 	}
-	slices.Sort(bad)
+	if slices.Sort(bad); canRestore && len(bad) > 0 && bad[len(bad)-1] >= h.layout.mirrorStart {
+		h.forgetMetadata()
+	}
 	return slices.Compact(bad), degraded, nil
 }
 
