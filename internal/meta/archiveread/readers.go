@@ -43,9 +43,12 @@ func (r *archiveRead) addReply(reply *wire.TaskReply, now time.Duration) {
 	}
 }
 
-func (r *archiveRead) reachesSeal() bool {
+func (r *archiveRead) reachesSeal() bool { return r.isAtSeal(&r.result) }
+
+// isAtSeal reports whether reply has the whole sealed history, which no other node's view of the store can improve.
+func (r *archiveRead) isAtSeal(reply *wire.TaskReply) bool {
 	record := r.task.Record
-	return record.Sealed && !record.Rebuilt && r.result.Evidence != nil && getArchivedDecree(&r.result) >= record.LastSeal().Position.Decree
+	return record.Sealed && !record.Rebuilt && reply.Evidence != nil && getArchivedDecree(reply) >= record.LastSeal().Position.Decree
 }
 
 // selectNextReader returns the next node to ask, or false if read.result is final.

@@ -49,10 +49,10 @@ type archiveProbes struct {
 	substituteNode  model.NodeID
 }
 
-// acceptsSubstitute reports whether any node's reply is as good as the reader's. A server and an assembler report their own access.
+// acceptsSubstitute reports whether another node's reply can be as good as the reader's. A server and an assembler report their own access.
 func (r *archiveRead) acceptsSubstitute() bool {
 	isAssembler := func(holder model.Copy) bool { return holder.Node == r.reader && holder.Role == model.RoleAssembler }
-	return !r.isDirectory && (r.server == nil || r.reader != *r.server) && !slices.ContainsFunc(r.task.Record.Copies, isAssembler)
+	return (!r.isDirectory || r.task.Record.Sealed) && (r.server == nil || r.reader != *r.server) && !slices.ContainsFunc(r.task.Record.Copies, isAssembler)
 }
 
 // needsEveryReader reports whether the answer of read may permit a waiver, which one node with access must prevent.
@@ -91,7 +91,7 @@ func (c *Coordinator) handleProbeReply(read *archiveRead, node model.NodeID, rep
 	if reply == nil {
 		return
 	}
-	if reply.Error == "" && read.acceptsSubstitute() {
+	if reply.Error == "" && read.acceptsSubstitute() && (!read.isDirectory || read.isAtSeal(reply)) {
 		probes.substituteNode, probes.substituteReply = node, reply
 	}
 	if partition := read.task.Record.Partition; reply.Evidence != nil && read.server != nil && read.access.evidence == nil && node != *read.server {

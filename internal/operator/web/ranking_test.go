@@ -34,11 +34,14 @@ func TestPageRanksLossesAndKeepsTheFocus(t *testing.T) {
 	shown.WaitForText("triage", "likely loses nothing1,199")
 	shown.WaitForText("triage", "Command1100restarts empty9wait for n5 or n7salvor diagnose --partition 1100")
 
-	shown.EvaluateExpression(`document.getElementById("report-500").focus()`)
+	// The reports are absent from a change of the nodes until the next diagnosis, which may follow an earlier one with the new text.
+	const healthyNodeCount = `document.querySelectorAll(".node.healthy").length`
+	earlierCount := shown.EvaluateExpression(healthyNodeCount)
+	shown.WaitForValue(`(document.getElementById("report-500")?.focus(), document.activeElement.id)`, "report-500")
 	leader.diagnosis.Store(newMassDiagnosis(1101))
 	leader.hasRackReturned.Store(true)
-	shown.WaitForText("triage", "Command1101restarts empty")
-	require.Equal(t, "report-500", shown.EvaluateExpression("document.activeElement.id"))
+	shown.WaitForValue(healthyNodeCount+" > "+earlierCount, "true")
+	shown.WaitForValue(`triage.textContent.includes("Command1101restarts empty") && document.activeElement.id`, "report-500")
 
 	require.NoError(t, chromedp.Do(shown.Tab, chromedp.EmulateViewport(390, 800)))
 	require.Equal(t, "true", shown.EvaluateExpression(`triage.querySelector("h3").offsetTop < 400`), "the plan is on a phone's first screen")

@@ -62,3 +62,10 @@ func (p *Page) WaitForText(id, expected string) (text string) {
 	}, 30*time.Second, 20*time.Millisecond, "#%s lacks %q", id, expected)
 	return text
 }
+
+// WaitForValue waits until a JavaScript expression has the value expected.
+func (p *Page) WaitForValue(expression, expected string) {
+	p.t.Helper()
+	require.Eventually(p.t, func() bool { return p.EvaluateExpression(expression) == expected },
+		30*time.Second, 20*time.Millisecond, "%s is not %q", expression, expected)
+}

@@ -32,7 +32,7 @@ func OpenWithLimit(ctx context.Context, url model.ArchiveURL, descriptorCount in
 func openStore(ctx context.Context, url model.ArchiveURL, descriptorCount, attemptCount int) archive.Store {
 	location, err := url.Parse()
 	if err == nil && location.Bucket == "" {
-		return newLimitedStore(ctx, &directoryStore{root: location.Path}, descriptorCount)
+		return &timedStore{ctx: ctx, store: newLimitedStore(ctx, &directoryStore{root: location.Path}, descriptorCount)}
 	}
 	return newLimitedStore(ctx, newS3Store(ctx, location, descriptorCount, attemptCount, err), descriptorCount)
 }
