@@ -18,4 +18,4 @@ intersection of the rosters of all fetched logs, and of the one that follows fro
 
 **Cost.** After so small a forced rebuild, writes wait until a quorum of the former names runs. Empty nodes under those names count, and new names do not.
 
-**Limit.** If every heard node has missed a change of the roster, the forced rebuild cannot know which nodes a later proof may omit. That case is in the limits of the reference.
+**Limit.** The forced rebuild must know the replaced roster. [The remainder](row-2103-missed-roster-change.md) is about nodes that have missed a change of it.

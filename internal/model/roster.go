@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 )
@@ -65,6 +66,24 @@ func NewQuorumSet(nodes []RosterNode, override QuorumSize) QuorumSet {
 		set.Quorum, set.RackCap = 2*rackCap, rackCap
 	}
 	return set
+}
+
+// FindPossibleRackCap returns the rack cap that the default set of nodes and of unknownCount others may have, whatever the racks of
+// those, or 0 if it has none.
+func FindPossibleRackCap(nodes []RosterNode, unknownCount int) int {
+	rackCap, rackSizes := GetDefaultQuorum(len(nodes)+unknownCount)/2, make(map[string]int)
+	for _, node := range nodes {
+		rackSizes[node.Rack]++
+	}
+	// The unknown nodes complete the largest racks, and then form new ones.
+	sizes := slices.Concat(make([]int, minCappedRackCount), slices.Sorted(maps.Values(rackSizes)))
+	for _, size := range sizes[len(sizes)-minCappedRackCount:] {
+		unknownCount -= max(0, rackCap-size)
+	}
+	if rackCap < MinQuorum || unknownCount < 0 {
+		return 0
+	}
+	return rackCap
 }
 
 // ReplaceNodes returns the set of nodes that has the quorum and the rack cap of s.

@@ -95,6 +95,8 @@ const (
 	ProvenHistoryVersion ClusterVersion = 5
 	// HeldLogOwnerVersion permits wire.HoldRequest.Origin, and with it the owner in a holder's catalog.
 	HeldLogOwnerVersion ClusterVersion = 5
+	// SyncedDefinitionVersion permits wire.NodeStats.HasUnsyncedDefinition.
+	SyncedDefinitionVersion ClusterVersion = 5
 	// HolderPingVersion permits MarkHolder.IsPinged, and with it wire.HolderPing.
 	HolderPingVersion ClusterVersion = 5
 	// MissedSealVersion permits Record.MissedSeals.

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -25,6 +27,9 @@ func (n *Node) getStats() wire.NodeStats {
 	}
 	if n.files.syncedDefinition != nil {
 		stats.UsesReserve = n.reserve.isInUse
+	}
+	if applied := n.identity.current.Definition; applied.HasVersion(model.SyncedDefinitionVersion) {
+		stats.HasUnsyncedDefinition = cmp.Or(n.files.syncedDefinition, n.identity.stored.Definition).GetRevision() != applied.Revision
 	}
 	if err := n.getLocalError(); err != nil {
 		stats.LocalError = err.Error()

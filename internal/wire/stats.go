@@ -28,6 +28,8 @@ type NodeStats struct {
 	UsesReserve bool
 	// CredentialFailure tells why the node cannot reload its credentials or store a revocation.
 	CredentialFailure string
+	// HasUnsyncedDefinition is set while the disk lacks the definition that the run has applied. It needs model.SyncedDefinitionVersion.
+	HasUnsyncedDefinition bool
 }
 
 // PartitionBytes is a number of bytes of one partition.

@@ -40,18 +40,14 @@ func (p *Pipeline) newQuorumSet(definition *model.Definition) model.QuorumSet {
 	return model.NewQuorumSet(staying, definition.Settings.ConfirmationQuorum).ReplaceNodes(nodes)
 }
 
-// newNextQuorumSet returns the successor of current. The default quorum rises, or gains a rack cap, only while most of the
-// nodes that are not decommissioned run. With fewer no rebuild could be proven, and the failure of one more node could stop the writes.
+// newNextQuorumSet returns the successor of current. The quorum rises, or gains a rack cap, only while all its nodes run and have
+// synced the definition. A forced rebuild from any other would derive the former quorum, whose holders a proof could then omit.
 func (p *Pipeline) newNextQuorumSet(current model.QuorumSet) model.QuorumSet {
-	next, stayingCount, liveCount := p.newQuorumSet(p.State.Definition), 0, 0
-	for _, node := range next.Nodes {
-		if session := p.nodes.FindSession(node.Name); !p.State.GetNode(session.GetNode()).Decommissioned {
-			if stayingCount++; session.IsLive() {
-				liveCount++
-			}
-		}
-	}
-	if 2*liveCount <= stayingCount && p.GetDefinition().Settings.ConfirmationQuorum == 0 {
+	next := p.newQuorumSet(p.State.Definition)
+	if slices.ContainsFunc(next.Nodes, func(node model.RosterNode) bool {
+		session := p.nodes.FindSession(node.Name)
+		return !session.IsLive() || session.GetAppliedIndex() < p.State.Definition.Revision.Index || session.GetStats().HasUnsyncedDefinition
+	}) {
 		next.Quorum, next.RackCap = min(next.Quorum, current.Quorum), min(next.RackCap, current.RackCap)
 	}
 	return next

@@ -99,7 +99,7 @@ func (e *evidence) newForcedState(kept *branch, base *metastate.State, replaced 
 	e.expelReplacedServers(state)
 	state.Roster = e.newRoster(state)
 	state.Roster.Former = e.findReplacedQuorumSet(state, replaced)
-	return state, nil
+	return state, addPossibleRackCap(state)
 }
 
 // mergeDefinitions returns the newest definition on lineage, with every node that is known and the longest periods on any disk.

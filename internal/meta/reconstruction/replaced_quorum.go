@@ -2,7 +2,9 @@ package reconstruction
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -36,6 +38,31 @@ func (e *evidence) findReplacedQuorumSet(forced *metastate.State, replaced []*me
 		return nil
 	}
 	return merged
+}
+
+// addPossibleRackCap gives the first roster of forced the rack cap that the replaced one may have, if the racks of some nodes are unknown.
+// Only the other nodes then count. It refuses the rebuild if those are no quorum.
+func addPossibleRackCap(forced *metastate.State) error {
+	var known []model.RosterNode
+	var unknownNames []string
+	for _, node := range forced.Roster.Current.Nodes {
+		if id, _ := forced.Definition.FindNode(node.Name); forced.GetNode(id).Address.Name != "" {
+			known = append(known, node)
+		} else {
+			unknownNames = append(unknownNames, node.Name)
+		}
+	}
+	rackCap := model.FindPossibleRackCap(known, len(unknownNames))
+	if len(unknownNames) == 0 || rackCap == 0 || forced.Definition.Settings.ConfirmationQuorum != 0 {
+		return nil
+	}
+	capped := &model.QuorumSet{Nodes: known, Quorum: 2 * rackCap, RackCap: rackCap}
+	forced.Roster.Former = intersectQuorumSets(capped, cmp.Or(forced.Roster.Former, capped))
+	if !forced.Roster.IsConfirmedBy(forced.Roster.ListNames()) {
+		return fmt.Errorf("the racks of %s are unknown, so a later proof could omit the writes that follow this rebuild; "+
+			"start those nodes, or add them to the members' cluster file and restart the members", strings.Join(unknownNames, ", "))
+	}
+	return nil
 }
 
 // deriveQuorumSet returns the set that a leader gives to the nodes in the disks' definitions, with the settings of forced.

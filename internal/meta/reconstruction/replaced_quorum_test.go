@@ -8,17 +8,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 )
 
 // Whichever nodes a forced rebuild hears, and whichever of them hold the log, a proof of the replaced log cannot omit all but one
 // of the nodes that confirm its first entry.
 func TestEveryProofHearsTwoHoldersOfAForcedRebuild(t *testing.T) {
-	for seed := range uint64(200) {
+	refusalCount := 0
+	for seed := range uint64(400) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		c := newTestCluster(t, 3+random.IntN(60), 1)
 		for _, node := range c.nodes {
-			c.file.Nodes = append(c.file.Nodes, config.Node{Name: node.dump.Address.Name, Rack: node.dump.Address.Rack})
+			if seed < 200 || random.IntN(int(seed%5)*8+1) == 0 { // The cluster file of a later seed lacks the nodes that have joined.
+				c.file.Nodes = append(c.file.Nodes, config.Node{Name: node.dump.Address.Name, Rack: node.dump.Address.Rack})
+			}
 			if seed%2 == 0 {
 				node.snapshots = nil
 			}
@@ -26,7 +30,13 @@ func TestEveryProofHearsTwoHoldersOfAForcedRebuild(t *testing.T) {
 		for _, index := range random.Perm(len(c.nodes))[1+random.IntN(len(c.nodes)/3):] {
 			delete(c.connections, fmt.Sprint("n", index))
 		}
-		decision := c.forceRebuild("")
+		decision, err := c.runRebuild(api.MetaRebuildRequest{Force: true})
+		if err != nil && len(c.file.Nodes) < len(c.nodes) {
+			require.ErrorContains(t, err, "add them to the members' cluster file", "seed %d", seed)
+			refusalCount++
+			continue
+		}
+		require.NoError(t, err)
 		require.False(t, decision.Result.Proven)
 
 		roster := decision.Command.Rebuild.Roster
@@ -44,4 +54,5 @@ func TestEveryProofHearsTwoHoldersOfAForcedRebuild(t *testing.T) {
 			require.False(t, c.first.Roster.PermitsProof(unheard), "seed %d: holders %v", seed, names[:holderCount])
 		}
 	}
+	require.Positive(t, refusalCount)
 }

@@ -209,7 +209,7 @@ func TestQuorumRisesOnlyOnceEnoughNodesRun(t *testing.T) {
 	})
 }
 
-func TestDefaultQuorumRisesOnlyWhileMostNodesRun(t *testing.T) {
+func TestDefaultQuorumRisesOnlyWhileAllNodesRun(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 9, Configure: disableMarks}, func(s *scenario) {
 		others := s.listNodesExcept(s.a, s.b, s.c)
 		s.killNodes(others...)
@@ -221,7 +221,9 @@ func TestDefaultQuorumRisesOnlyWhileMostNodesRun(t *testing.T) {
 		require.Len(s.t, s.GetState().Roster.Current.Nodes, 9)
 		s.dropReplica(s.c)
 		s.writeKey()
-		s.startNodes(s.c, others[0], others[1])
+		s.startNodes(append(others[1:], s.c)...)
+		s.requireNever(2*time.Second, "the quorum rises with 8 of 9 nodes", func() bool { return s.GetState().Roster.Current.Quorum > 2 })
+		s.startNodes(others[0])
 		s.waitUntil("the quorum is 3", func() bool { return s.GetState().Roster.Current.Quorum == 3 })
 	})
 }

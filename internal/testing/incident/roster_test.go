@@ -21,7 +21,7 @@ func TestLeavingNodesDoNotLetTheQuorumRise(t *testing.T) {
 		s.recommissionNodes(staying[:1])
 		s.startNodes(staying[:4]...)
 		s.requireNever(3*time.Second, "the quorum rises with 4 of 9 nodes", func() bool { return s.GetState().Roster.Current.Quorum > 2 })
-		s.startNodes(staying[4])
+		s.startNodes(staying[4:]...)
 		s.waitUntil("the quorum is 3", func() bool { return s.GetState().Roster.Current.Quorum == 3 })
 	})
 }

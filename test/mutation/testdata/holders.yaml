@@ -51,7 +51,7 @@
   text: ' && p.CanConfirm(next)'
   replacement: ''
   package: testing/incident
-  test: TestQuorumRisesOnlyOnceEnoughNodesRun
+  test: TestQuorumDoesNotRiseAboveTheUsableHolders
 - name: upgrade_needs_its_holders
   file: meta/commit/roster.go
   text: '!p.CanConfirm(&model.Roster{Current: set})'
@@ -150,16 +150,10 @@
   test: TestQuorumFallsBeforeDecommissionedNodesLoseTheirCopies
 - name: default_quorum_rises_with_a_margin
   file: meta/commit/roster.go
-  text: '2*liveCount <= stayingCount'
-  replacement: 'liveCount == 0'
+  text: 'if slices.ContainsFunc(next.Nodes,'
+  replacement: 'if len(next.Nodes) == 0 && slices.ContainsFunc(next.Nodes,'
   package: testing/incident
-  test: TestDefaultQuorumRisesOnlyWhileMostNodesRun
-- name: leaving_nodes_are_no_margin
-  file: meta/commit/roster.go
-  text: '!p.State.GetNode(session.GetNode()).Decommissioned'
-  replacement: 'true'
-  package: testing/incident
-  test: TestLeavingNodesDoNotLetTheQuorumRise
+  test: TestDefaultQuorumRisesOnlyWhileAllNodesRun
 - name: quorum_falls_without_a_majority
   file: meta/commit/roster.go
   text: 'min(next.Quorum, current.Quorum)'
