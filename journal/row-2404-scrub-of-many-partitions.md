@@ -8,4 +8,4 @@ Found by an independent test of publicly reported failures of other stores.
 
 **Fix.** The list has a set. The sizes and the rate are computed again only after one step for every 512 copies. A finished job of the archiver offers its slot to the next 512 streams, and each tick to all.
 
-**Test.** `TestScrubOfManyPartitionsExaminesFewInEachStep` counts the examined sizes. The archiver's bound has no test of its own.
+**Test.** `TestScrubOfManyPartitionsExaminesFewInEachStep` counts the examined sizes. `TestFinishedJobsOfferTheirSlotsToFewStreamsInTurn` checks the archiver's bound.

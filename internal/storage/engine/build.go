@@ -212,7 +212,7 @@ func (b *build) flushEntries() {
 		merge.DropOrphans(b.manifest, b.request.LaterEntries)
 	}
 	e.runMerge(&mergeJob{
-		merge: merge, pool: &e.buildPool, gapPolicy: allowNoGaps,
+		merge: merge, pool: &e.buildPool, gapPolicy: allowNoGaps, hasOptionalInputs: len(p.flushInputs) > 0,
 		done: func(result table.Compaction, err error) {
 			if errors.Is(err, table.ErrDamaged) {
 				b.mustNotMerge = true

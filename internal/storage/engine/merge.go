@@ -26,6 +26,8 @@ type mergeJob struct {
 	gapPolicy gapPolicy
 	// unrepairable is as in SalvageRequest.
 	unrepairable []model.LostBlock
+	// hasOptionalInputs is set if done can do without the input files, and so awaits no slow repair. It needs allowNoGaps.
+	hasOptionalInputs bool
 	// pace, if set, runs after each step that has written size bytes. next continues the merge, or aborts it with an error.
 	pace func(size int64, next func(error))
 	// done receives table.ErrDamaged if gapPolicy forbids a gap that the merge needs.
@@ -34,7 +36,11 @@ type mergeJob struct {
 
 func (e *Engine) runMerge(job *mergeJob) {
 	var finished bool
-	e.RunWithRepair(job.pool, func() (err error) {
+	run := e.RunWithRepair
+	if job.hasOptionalInputs {
+		run = e.RunWithBriefRepair
+	}
+	run(job.pool, func() (err error) {
 		finished, err = job.merge.Advance()
 		return err
 	}, func(err error) {

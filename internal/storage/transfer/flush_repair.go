@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -29,4 +30,25 @@ func (m *Manager) delaysFlush(p *pull, r *request, now time.Duration) bool {
 	}
 	key := table.GetKey(p.partition, &p.file)
 	return m.flushRepairCounts[key] > 0 && m.isLost(blockKey{key, r.span.First})
+}
+
+// briefRepairTimeout suffices for a repair from a node that answers.
+const briefRepairTimeout = urgentSilenceTimeout / 2
+
+// RunWithBriefRepair is RunWithRepair for a caller that can do without a bad block. A repair that outlasts briefRepairTimeout, as one
+// from a hung archive does, continues in the background, and done receives an error that matches table.ErrDamaged.
+func (m *Manager) RunWithBriefRepair(pool *WorkerPool, work func() error, done func(error)) {
+	m.runWithRetries(pool, func(partition model.PartitionID, file model.TableFile, blocks []int64, retry func(error)) {
+		isFinished := false
+		finish := func(err error) {
+			if !isFinished {
+				isFinished = true
+				retry(err)
+			}
+		}
+		m.repairBlocks(partition, file, blocks, finish)
+		m.Host.RunAfter(briefRepairTimeout, func() {
+			finish(fmt.Errorf("%w: the repair of blocks %v has taken over %v", table.ErrDamaged, blocks, briefRepairTimeout))
+		})
+	}, work, done)
 }

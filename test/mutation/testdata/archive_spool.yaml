@@ -16,3 +16,15 @@
   replacement: 'false'
   package: testing/incident
   test: TestSpoolYieldsItsSpaceAndLeavesAReportedGap
+- name: flush_awaits_no_slow_repair
+  file: storage/engine/build.go
+  text: 'hasOptionalInputs: len(p.flushInputs) > 0'
+  replacement: 'hasOptionalInputs: false'
+  package: testing/incident
+  test: TestFlushThatFindsABadBlockAwaitsNoArchive
+- name: finished_job_examines_few_streams
+  file: node/archiver/jobs.go
+  text: 'min(first+maxExaminedStreamCount, len(streams))'
+  replacement: 'len(streams)'
+  package: node/archiver
+  test: TestFinishedJobsOfferTheirSlotsToFewStreamsInTurn
