@@ -381,9 +381,20 @@ func TestLostTransactionsAreReplayedOnceOrListed(t *testing.T) {
 	}
 }
 
-// expireKeys advances the clocks by two hours, and waits until keys have expired.
+// expireKeys advances the clocks by two hours, and confirms that until keys have expired. A read of them waits for the confirmation.
 func (s lossScript) expireKeys(tag, keys string) {
 	require.NoError(s.t, s.ShiftClock(2*time.Hour, "all"))
+	ctx, cancel := context.WithCancel(s.t.Context())
+	var confirmations sync.WaitGroup
+	defer confirmations.Wait()
+	defer cancel()
+	confirmations.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+			present := time.Now().Add(2 * time.Hour).Format(time.RFC3339)
+			// It changes nothing until the leader has seen the jump.
+			_ = exec.CommandContext(ctx, os.Args[0], "clock", "confirm", "--time", present, "--cluster", s.GetClusterFile()).Run()
+		}
+	})
 	require.Eventually(s.t, func() bool {
 		return s.runTransaction(tag, "EXISTS "+keys) == "0"
 	}, testTimeout, 50*time.Millisecond)
