@@ -63,6 +63,8 @@ const (
 	UnheardEmptyDisk UnheardCause = "empty_disk"
 	UnheardOtherDisk UnheardCause = "other_disk"
 	UnheardDiskFault UnheardCause = "disk_fault"
+	// UnheardTimeout is that of a connected node whose disk has not supplied its part of the log in time.
+	UnheardTimeout UnheardCause = "timeout"
 	// UnheardOtherBranch is that of a node with entries of an unconfirmed rebuild that MetaRebuildRequest.Keep discards.
 	UnheardOtherBranch UnheardCause = "other_branch"
 )
@@ -77,6 +79,7 @@ var unheardFormats = []struct {
 	{UnheardEmptyDisk, "the data directories of %s are empty (check their mounts)"},
 	{UnheardOtherDisk, "the disks of %s are not those of their last runs, or have lost writes"},
 	{UnheardDiskFault, "the disks of %s are damaged, full or unreadable"},
+	{UnheardTimeout, "%s did not send the metadata log in time (repeat the command, and check the disks if that recurs)"},
 	{UnheardOtherBranch, "--keep discards the branch of %s"},
 }
 

@@ -36,7 +36,7 @@ func newFetcher(network Network, evidence *evidence) *fetcher {
 // advance sends the next request, and reports whether every needed log has been fetched.
 func (f *fetcher) advance(now time.Duration) (isComplete bool) {
 	if f.request != nil && now >= f.deadline {
-		f.rejectSource("it did not send its part of the log")
+		f.rejectSource(timeoutFailure)
 	}
 	if f.log == nil {
 		if f.log = f.evidence.findUnfetchedLog(); f.log == nil {

@@ -67,6 +67,8 @@ func (e *evidence) findUnheardCause(name string, registered *metastate.NodeRecor
 		return api.UnheardNoAnswer
 	case held.isEmpty():
 		return api.UnheardEmptyDisk
+	case held.failure == timeoutFailure && held.listing.Loss == "":
+		return api.UnheardTimeout
 	case len(held.Runs) == 0 || cmp.Or(held.listing.Loss, held.failure) != "":
 		return api.UnheardDiskFault
 	case registered.Address.Run == 0 && held.Generation == 0: // The node has found its log short.

@@ -16,6 +16,9 @@ const retryInterval = time.Second
 // unfencedFailure is the disk.failure of a node that may still accept entries of the replaced service.
 const unfencedFailure = "it has not synced the new epoch"
 
+// timeoutFailure is the disk.failure of a node that has not answered a request for its log within replyTimeout.
+const timeoutFailure = "it has not sent its part of the log"
+
 // survey asks each node for its dump and then for its listing, which thus has every entry that it accepted before epoch.
 type survey struct {
 	network Network
@@ -98,7 +101,7 @@ func (s *survey) listDisks() map[string]*disk {
 		if request.isComplete {
 			disks[name] = request.disk
 		} else if request.disk != nil {
-			disks[name] = &disk{name: name, RecordDump: request.disk.RecordDump, failure: "it has not listed its part of the log"}
+			disks[name] = &disk{name: name, RecordDump: request.disk.RecordDump, failure: timeoutFailure}
 		}
 	}
 	return disks

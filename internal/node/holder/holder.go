@@ -2,6 +2,8 @@ package holder
 
 import (
 	"fmt"
+	"reflect"
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -61,7 +63,9 @@ type Summary struct {
 type job struct {
 	requests []*wire.HoldRequest
 	size     int
-	run      func() (finish func())
+	// read is the request that run answers, or nil.
+	read *wire.HeldLogRequest
+	run  func() (finish func())
 }
 
 // Holder runs the leader's requests on the disk, in their order. Its methods belong to the node's event loop.
@@ -131,9 +135,12 @@ func (h *Holder) answerRequests(requests []*wire.HoldRequest, err error) {
 	}
 }
 
-// HandleReadRequest answers request once every earlier one is finished.
+// HandleReadRequest answers request once every earlier one is finished. It ignores the repetition of one that is not answered yet.
 func (h *Holder) HandleReadRequest(request *wire.HeldLogRequest) {
-	h.addJob(&job{run: func() func() {
+	if slices.ContainsFunc(h.queue, func(queued *job) bool { return reflect.DeepEqual(queued.read, request) }) {
+		return
+	}
+	h.addJob(&job{read: request, run: func() func() {
 		reply := h.store.answerRead(request)
 		return func() { h.host.SendMeta(reply) }
 	}})

@@ -124,12 +124,15 @@ func (s *store) scrubSegments() error {
 	return err
 }
 
-func (s *store) readBatch(location frameLocation) (*batch, error) {
-	sectors, _, err := s.readSectors(location.segment, location.offset, location.size)
-	if err != nil {
-		return nil, err
-	}
-	payload, _ := sectors.decodeFrame(sectors.firstSector)
+// readFrames reads the frames from first through last, which are of one segment, with one request to the device.
+func (s *store) readFrames(first, last frameLocation) (sectorRange, error) {
+	sectors, _, err := s.readSectors(first.segment, first.offset, last.offset+last.size-first.offset)
+	return sectors, err
+}
+
+// decodeBatch returns the content of the frame at location, which is within sectors.
+func decodeBatch(sectors sectorRange, location frameLocation) (*batch, error) {
+	payload, _ := sectors.decodeFrame(int(location.offset / vfs.SectorSize))
 	if payload == nil {
 		return nil, fmt.Errorf("%s has no valid frame at offset %d", formatSegmentName(location.segment.FileIndex), location.offset)
 	}
@@ -137,33 +140,48 @@ func (s *store) readBatch(location frameLocation) (*batch, error) {
 	return content, model.Decode(payload, content)
 }
 
+// readEntries returns the first of revisions, and those after it that ascend in the same segment.
 func (s *store) readEntries(revisions []model.Revision) (entries []model.HeldEntry, err error) {
-	var content *batch
-	var contentLocation frameLocation
-	for size := 0; len(revisions) > 0 && size < maxReplySize; revisions = revisions[1:] {
-		location, found := s.index.entries[revisions[0]]
-		if found && location != contentLocation {
-			if content, err = s.readBatch(location); err != nil {
-				return nil, err
-			}
-			contentLocation = location
-		}
-		index := -1
-		if found { // The listing may have seen a frame whose write had failed, and which is now overwritten.
-			index = slices.IndexFunc(content.Entries, func(entry model.HeldEntry) bool { return entry.Revision == revisions[0] })
-		}
-		if index < 0 {
-			return nil, fmt.Errorf("the node holds no entry %d of term %d", revisions[0].Index, revisions[0].Term)
-		}
-		entry := content.Entries[index]
-		entries, size = append(entries, entry), size+entry.Msgsize()
+	newMissingError := func(revision model.Revision) error {
+		return fmt.Errorf("the node holds no entry %d of term %d", revision.Index, revision.Term)
 	}
-	return entries, nil
+	var locations []frameLocation
+	for index, revision := range revisions {
+		location, found := s.index.entries[revision]
+		if !found {
+			return nil, newMissingError(revision)
+		} else if index > 0 && (location.segment != locations[0].segment || location.offset < locations[index-1].offset) {
+			break
+		}
+		locations = append(locations, location)
+	}
+	if len(locations) == 0 {
+		return nil, nil
+	}
+	sectors, err := s.readFrames(locations[0], locations[len(locations)-1])
+	var content *batch
+	for index, size := 0, 0; err == nil && index < len(locations) && size < maxReplySize; index++ {
+		if index == 0 || locations[index] != locations[index-1] {
+			if content, err = decodeBatch(sectors, locations[index]); err != nil {
+				break
+			}
+		}
+		entryIndex := slices.IndexFunc(content.Entries, func(entry model.HeldEntry) bool { return entry.Revision == revisions[index] })
+		if entryIndex < 0 { // The listing has seen a frame whose write had failed, and which is now overwritten.
+			return nil, newMissingError(revisions[index])
+		}
+		entries, size = append(entries, content.Entries[entryIndex]), size+content.Entries[entryIndex].Msgsize()
+	}
+	return entries, err
 }
 
 func (s *store) readChunk(key chunkKey) (*model.SnapshotChunk, error) {
 	if location, found := s.index.chunks[key]; found {
-		content, err := s.readBatch(location)
+		sectors, err := s.readFrames(location, location)
+		if err != nil {
+			return nil, err
+		}
+		content, err := decodeBatch(sectors, location)
 		if err != nil {
 			return nil, err
 		}
