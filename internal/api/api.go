@@ -284,7 +284,7 @@ type StopCheck struct {
 	FailedLinks []Link `json:"failed_links,omitempty"`
 	// RemainingVoters names the current voters that are no targets, if a member is one.
 	RemainingVoters []string `json:"-"`
-	// Conditions holds those of WaitingFor and ExpiredCertificates. PathDrain omits them.
+	// Conditions holds those of WaitingFor, ExpiredCertificates and the nodes whose disks are full. PathDrain omits them.
 	Conditions []Condition `json:"conditions"`
 }
 

@@ -203,6 +203,18 @@ func (p *Pipeline) ProposeCommand() {
 	p.proposals.SubmitNext()
 }
 
+// ProposeProbeEntry proposes an entry even if there is no change, so that every member's disk must take a write. isCommitted
+// reports its commit. It proposes nothing while the holders could not confirm the entry.
+func (p *Pipeline) ProposeProbeEntry() (isCommitted func() bool) {
+	if p.hasLastEntry || p.State.Roster != nil && !p.CanConfirm(p.State.Roster) {
+		return func() bool { return true }
+	}
+	sequence := p.proposals.GetNextSequence()
+	p.addConfirmationFields()
+	p.proposals.SubmitNext()
+	return func() bool { return p.proposals.GetAppliedCount()+len(p.pending) >= sequence }
+}
+
 // ProposeLastEntry proposes start, for which model.LeadershipStart.ChangesEpoch holds, and nothing after it. Its commit starts a
 // new Leader, so that no later entry has a ballot of the former base.
 func (p *Pipeline) ProposeLastEntry(start *model.LeadershipStart) {

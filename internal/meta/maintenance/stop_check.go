@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
 	"github.com/pinecrest-freight/salvor/internal/meta/members"
 	"github.com/pinecrest-freight/salvor/internal/meta/operation"
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -75,7 +76,7 @@ func (h *Handler) surveyRemainingNodes(names []string, hasProbes bool, done func
 // targets: nodes, members, racks or zones. A process counts only if it answers now, so "cannot tell" is no.
 func (h *Handler) CheckStop(targets []string, answer func(api.StopCheck, error)) {
 	done := func(check api.StopCheck, err error) {
-		check.Conditions = h.status.ListConditionsOf(slices.Concat(check.WaitingFor, check.ExpiredCertificates))
+		check.Conditions = h.status.ListConditionsOf(slices.Concat(check.WaitingFor, check.ExpiredCertificates, h.GetNodeNames(h.nodes.ListFullNodes())))
 		answer(check, err)
 	}
 	nodes, stopped, err := h.expandTargets(targets)
@@ -86,6 +87,19 @@ func (h *Handler) CheckStop(targets []string, answer func(api.StopCheck, error))
 		h.checkNodeStop(nodes, done)
 		return
 	}
+	// Without a new entry, a member whose disk is full or hung stays current.
+	isCommitted := h.commits.ProposeProbeEntry()
+	h.operations.StartOperation(operation.StoreTimeout, &operation.Operation{IsComplete: isCommitted, Finish: func(err error) {
+		if err != nil || !isCommitted() {
+			done(api.StopCheck{}, leadership.ErrNotLeader)
+		} else {
+			h.checkMemberStop(nodes, stopped, done)
+		}
+	}})
+}
+
+// checkMemberStop is checkNodeStop of nodes, and also requires a quorum of current voters without the members stopped.
+func (h *Handler) checkMemberStop(nodes, stopped []string, done func(api.StopCheck, error)) {
 	startedAt := h.Driver.Now()
 	listUnconfirmed := func() (names []string) {
 		for _, member := range h.File.ListVoters() {

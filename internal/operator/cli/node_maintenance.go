@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,7 +26,7 @@ func newOKToStopCommand() *cobra.Command {
 		}
 		return printAssessment(o.Command, check, check.OK, func(output io.Writer) {
 			if check.OK {
-				fmt.Fprintf(output, "Yes: every partition stays writable without %s.\n", strings.Join(o.arguments, " "))
+				fmt.Fprintf(output, "Yes: %s.\n", describeSafeStop(check, strings.Join(o.arguments, " ")))
 			} else {
 				fmt.Fprintf(output, "No: %s.\n", describeStopRisk(check))
 			}
@@ -33,6 +34,13 @@ func newOKToStopCommand() *cobra.Command {
 			printConditions(output, check.Conditions, o.suggester)
 		})
 	})
+}
+
+func describeSafeStop(check *api.StopCheck, targets string) string {
+	if slices.ContainsFunc(check.Conditions, func(condition api.Condition) bool { return condition.Kind == api.ConditionDisksFull }) {
+		return fmt.Sprintf("every partition keeps two working copies without %s, but those on full disks already refuse new values", targets)
+	}
+	return "every partition stays writable without " + targets
 }
 
 func describeStopRisk(check *api.StopCheck) string {
