@@ -166,7 +166,7 @@ func (m *Member) sendGreeting(stream net.Conn, id, address, replaced string, rea
 	} else if result.serverID != id {
 		return handshake{}, fmt.Errorf("server %s answers at the address of server %s", result.serverID, id)
 	}
-	if err := m.claimAddress(id, address, replaced); err != nil {
+	if err := m.claimAddress(id, address, replaced, status); err != nil {
 		return handshake{}, err
 	}
 	if err := m.recordRun(id, sent.getRecordedRun(id), status); err != nil {

@@ -462,17 +462,12 @@ func TestMajorityMovesWhileItsImagesAnswerAtTheStoredAddresses(t *testing.T) {
 		g.start("m2")
 		time.Sleep(3 * pollTimeout)
 		g.start(movedNames...)
-		time.Sleep(3 * pollTimeout)
+		g.commit("while the images answer")
 		for _, name := range movedNames {
 			g.originals[name].cancel(io.EOF)
 			<-g.originals[name].Done()
 		}
-		time.Sleep(3 * pollTimeout)
-		_, term := g.findLeader()
-		knownbug.ExpectSymptom(t, 980, term == 0, "no leader is elected after the images have stopped")
-		g.kill("m2")
-		g.start("m2")
-		g.commit("after a restart of the member that has not moved")
+		g.commit("after the images have stopped")
 	})
 }
 

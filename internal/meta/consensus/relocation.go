@@ -23,20 +23,27 @@ func (m *Member) isAddressReplaced(id, address string) bool {
 }
 
 // claimAddress precedes the recording of a run of the server id, which has answered at address. replaced is the stored address
-// that failed before, or empty. The first answer decides between the two, so this run never records a server and its copy.
-func (m *Member) claimAddress(id, address, replaced string) error {
+// that failed before, or empty. The first answer of a valid disk decides between the two, so this run never records a server and its copy.
+func (m *Member) claimAddress(id, address, replaced string, status peerStatus) error {
+	if !m.isRecordable(status) && replaced == "" && !m.isAddressReplaced(id, address) {
+		return nil
+	} else if !m.isRecordable(status) {
+		return fmt.Errorf("the disk of server %s at %s is %s", id, address, status.Disk)
+	}
 	if first, _ := m.replacedAddresses.LoadOrStore(id, replaced); m.isAddressReplaced(id, address) || replaced != "" && first != replaced {
 		return fmt.Errorf("server %s answers at %s, but has answered at another address since member %q started", id, address, m.config.Name)
 	}
 	return nil
 }
 
-// dialCallback dials peer at its location and, if that fails, at its address in the cluster file.
+// dialCallback dials peer at its location and, unless a valid disk answers there, at its address in the cluster file.
 func (m *Member) dialCallback(peer server) (net.Conn, handshake, error) {
 	address, listed := m.getLocation(peer).Address, m.getListedLocation(peer.getName()).Address
 	stream, answer, err := m.dialAddress(m.ctx, peer.ID, address, purposeCallback)
-	if err == nil || listed == "" || listed == address {
+	if err == nil && m.isRecordable(answer.peerStatus) || listed == "" || listed == address {
 		return stream, answer, err
+	} else if err == nil {
+		stream.Close()
 	}
 	return m.dialReplacement(m.ctx, peer.ID, listed, address, purposeCallback)
 }
