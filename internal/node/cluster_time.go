@@ -126,8 +126,18 @@ func (h replicaHost) GetWallTime() int64 {
 }
 
 func (h replicaHost) AwaitClusterTime(expiresAt model.ClusterTime, done func(isSettled bool)) {
+	if h.time.isBeyondJump(expiresAt, h.driver.Now()) {
+		h.RunAfter(0, func() { done(false) }) // A write that waited until its client's timeout would have an unknown outcome.
+		return
+	}
 	h.time.waiters = append(h.time.waiters, timeWaiter{expiresAt, h.driver.Now() + timeWaitTimeout, done})
 	h.requestTime(expiresAt)
+}
+
+// isBeyondJump reports whether the last renewal has shown a jump ahead of the wall clocks, and no time before it passes expiresAt within a wait.
+func (s *timeState) isBeyondJump(expiresAt model.ClusterTime, now time.Duration) bool {
+	hasJumped := s.trusted != 0 && s.trustedAt == s.renewalSentAt && s.renewal-s.lead-s.trusted > model.ClusterTime(maxWallClockError.Milliseconds())
+	return hasJumped && expiresAt > s.trusted+model.ClusterTime((now-s.trustedAt+timeWaitTimeout).Milliseconds())
 }
 
 // requestTime starts the next step that the committed time needs to pass expiresAt.

@@ -72,6 +72,18 @@ func TestJumpOfAllClocksInARunningCluster(t *testing.T) {
 	})
 }
 
+func TestKeyThatIsDueOnlyByAJumpIsRefusedAtOnce(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		due, disputed := s.writeExpiringKey(4*time.Second), s.writeExpiringKey(time.Hour)
+		s.jumpAllClocks(2 * time.Hour)
+		read := s.Send(s.a.ID, wire.OperationGet, disputed.Key)
+		s.Run(quietPeriod)
+		require.Equal(s.t, wire.StatusTryAgain, read.Response.Status)
+		s.Run(observationPeriod)
+		s.requireAbsent(due)
+	})
+}
+
 func TestJumpThatIsCorrectedDuringAnOutageNeedsNoConfirmation(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		expired, lasting := s.writeExpiringKey(time.Hour), s.writeExpiringKey(3*time.Hour)

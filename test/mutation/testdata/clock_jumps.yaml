@@ -76,3 +76,9 @@
   replacement: 'true'
   package: testing/incident
   test: TestLeaseEndsByTheMonotonicClockIfTheWallClockHasGoneBack
+- name: disputed_key_is_refused_at_once
+  file: node/cluster_time.go
+  text: 'return hasJumped &&'
+  replacement: 'return false && hasJumped &&'
+  package: testing/incident
+  test: TestKeyThatIsDueOnlyByAJumpIsRefusedAtOnce
