@@ -20,9 +20,31 @@
 
 In 11 of those 12 runs, `SET` worked 6 to 9 s after the deletes. In the other the merge freed 25 MiB too, but the fast writer had overshot the reserve by about that much, so more keys had to go.
 
-**Still open.** The failed set-up left no trace of its merges. Both rules only prevent the state: once the free space is below the newer runs, a few deletes free nothing
-(`TestDeletesOnDisksWithoutRoomForTheNewerRuns`). A fix needs a full merge that frees the newer runs step by step.
+**The fourth cause.** A later independent test filled the disks with an unthrottled writer, and 30% of deletes freed nothing in 6 of 6 runs unless a node was down.
 
-**Tests.** `TestSalvageAwaitsDiskSpace`, `TestDeletesFreeAFullClusterWhileANodeIsDown`, `TestExpiriesFreeAFullClusterWhileANodeIsDown`, `TestDelayedMergeKeepsItsSpace` and `TestValuesWaitForAMergeThatWouldLoseItsSpace`.
+| Cause | Fix |
+| --- | --- |
+| The rule for values looked only at the primary's disk, and only while a merge ran | Each `Ack` has the follower's free space. The rule also applies whenever two members lack the space |
+| Its estimate omitted the rest of the running merge once flushes had overtaken that, and the margin of the last steps | Both count |
+| With less free space than the newer runs, no full merge could finish | A merge then takes only the oldest runs that fit. That equals a full merge which began before the other runs were flushed, so it adds no state. The next one has less to store twice |
+| A usual step that a follower had no space for was offered for ever, without the later deletes | An `Ack` names the offer that it declines, and the merge starts again after the next flush. So does one for which the primary has no space |
 
-**Cost.** A node whose merges lag counts as full earlier, until they have caught up. Both rules count overwrites as new data. A salvage waits on a full disk.
+Rewriting each file without its replaced records was not built: such a file is no longer a state at its `Through`, on which a salvage relies.
+
+**Overwrites reached the reserve** at 3 of 6 seeds of `TestOverwritesNeverReachTheReserve`, which ran only seed 0. A trace of each node's reserve showed three causes, all on nodes whose step is a large part of their tables.
+
+| Cause | Fix |
+| --- | --- |
+| Two primaries each held an output that the other had no room for. One yielded only once the disks were full | The higher one yields a second after the lower one has declined |
+| A step and its margin exceeded the reserve | The margin takes half of what the step leaves of the reserve, and at least a third of the step |
+| A step's output made the node full for a moment, and the hysteresis kept it so | That output may use most of the reserve's part for steps |
+
+The test now runs every seed, and passed 24 of 24 in both variants.
+
+**Limit.** A disk needs room for its smallest merge: the run above the oldest, and one step.
+
+**Tests.** `TestSalvageAwaitsDiskSpace`, `TestDeletesFreeAFullClusterWhileANodeIsDown`, `TestExpiriesFreeAFullClusterWhileANodeIsDown`, `TestDelayedMergeKeepsItsSpace`, `TestValuesWaitForAMergeThatWouldLoseItsSpace`,
+`TestValuesWaitForAMergeThatWouldLoseTheSpaceOfTheBackups`, `TestDeletesOnDisksWithoutRoomForTheNewerRuns` and `TestMergesWithinLittleSpaceChangeNoAnswer`.
+
+**Cost.** A node whose merges lag counts as full earlier, until they have caught up. Both rules count overwrites as new data. A salvage waits on a full disk. Merges without space rewrite the oldest run several times.
+An `Ack` grows by up to 10 bytes, and its fields need cluster version 5.

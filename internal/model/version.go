@@ -73,7 +73,7 @@ const (
 	LateWitnessVersion ClusterVersion = 5
 	// HostVersion permits the host of a node in wire.RebuildReport and in the metadata.
 	HostVersion ClusterVersion = 5
-	// SpaceLevelVersion permits wire.Ack.SpaceLevel and wire.RebuildReport.ReclaimableBytes.
+	// SpaceLevelVersion permits wire.Ack.SpaceLevel, the two fields after it, and wire.RebuildReport.ReclaimableBytes.
 	SpaceLevelVersion ClusterVersion = 5
 	// AbsenceVersion permits wire.HealthCheck.Absences with its stamp AbsencesAt.
 	AbsenceVersion ClusterVersion = 5

@@ -11,7 +11,7 @@ import (
 // has a reserve, and a full cluster refuses new values before they use it up (journal/full-disks.md).
 //
 // Invariant: a node is full if the space that would be free after its merges is below the reserve. What those merges will free
-// may occupy at most half of the reserve, so the other half is really free while the node accepts values. Merges are paced to keep
+// may occupy at most half of the reserve, so the other half is really free while the node accepts values, unless a step of a merge holds it. Merges are paced to keep
 // the garbage within that bound (journal/row-850-garbage-shares-the-reserve.md).
 
 const (
@@ -83,6 +83,14 @@ func (u tableUsage) countReclaimableBytes() int64 {
 	return min(u.uninstalledBytes+min(u.garbageBytes, u.getMaxGarbageBytes()), getMergeReserve(u.tableBytes, u.replicaCount)/maxUsedReserveDivisor)
 }
 
+// countStepBytes returns how many further bytes count as free: those of a merge's output in the part of the reserve that exists for a
+// step, and the reserve of that output itself. One step would otherwise make a small node full, and the hysteresis would keep it so.
+func (u tableUsage) countStepBytes() int64 {
+	reserve, installedBytes := getMergeReserve(u.tableBytes, u.replicaCount), max(u.tableBytes-u.uninstalledBytes, 0)
+	excess := max(u.uninstalledBytes-reserve/maxUsedReserveDivisor, 0)
+	return min(excess+reserve-getMergeReserve(installedBytes, u.replicaCount), min(u.tableBytes/reserveTableDivisor, stepReserve)*3/4)
+}
+
 // sumGarbageBytes estimates what full merges of all members would free.
 func (n *Node) sumGarbageBytes() (total int64) {
 	for _, r := range n.replicas {
@@ -114,6 +122,7 @@ func (n *Node) fitToFreeSpace(unflushedBytes int64) (unflushedLimit int64) {
 		state.freeBytes, _ = n.options.FS.GetFreeBytes() // A disk that fails has no free space.
 		state.measuredAt = n.log.appended
 	}
+	n.env.FreeBytes = state.freeBytes
 	logSize := int64(settings.LogSize)
 	stats := n.env.Tables.GetStats()
 	usage := tableUsage{tableBytes: stats.TableBytes, replicaCount: len(n.replicas)}
@@ -127,6 +136,7 @@ func (n *Node) fitToFreeSpace(unflushedBytes int64) (unflushedLimit int64) {
 	mergeBytes := min(usage.uninstalledBytes, mergeReserve/maxUsedReserveDivisor)
 	n.env.Tables.SetSlack(state.freeBytes + mergeBytes + usage.getMaxGarbageBytes() - stats.BytesRemaining - required)
 	required -= usage.countReclaimableBytes()
+	required -= usage.countStepBytes()
 	state.reclaimableBytes = min(usage.garbageBytes, usage.getMaxGarbageBytes())
 	if state.isInUse {
 		required += min(reserve/4, max(reserve/hysteresisDivisor, stepReserve))

@@ -35,3 +35,12 @@ func TestGarbageLeavesTheSpaceOfAMergeStep(t *testing.T) {
 		require.Equal(t, usage.uninstalledBytes, usage.countReclaimableBytes(), "%+v", usage)
 	}
 }
+
+// The step of a small node is two thirds of its reserve.
+func TestOutputOfOneStepDoesNotMakeASmallNodeFull(t *testing.T) {
+	const installedBytes, stepBytes, replicaCount = 24 << 20, 4 << 20, 6
+	usage := tableUsage{tableBytes: installedBytes + stepBytes, uninstalledBytes: stepBytes, replicaCount: replicaCount}
+	required := getMergeReserve(usage.tableBytes, replicaCount) - usage.countReclaimableBytes() - usage.countStepBytes()
+	require.Equal(t, getMergeReserve(installedBytes, replicaCount)-stepBytes, required)
+	require.Zero(t, tableUsage{tableBytes: installedBytes, replicaCount: replicaCount}.countStepBytes())
+}

@@ -53,6 +53,10 @@ type Ack struct {
 	LowSpace bool
 	// SpaceLevel is the sender's mergequeue.Space, or 0. It needs model.SpaceLevelVersion.
 	SpaceLevel uint8
+	// FreeBytes is the free space of the sender's disk, or 0 if that is unknown. It needs model.SpaceLevelVersion.
+	FreeBytes int64
+	// Declined is the ID of an offer for which the sender has no space, or 0. It needs model.SpaceLevelVersion.
+	Declined uint64
 }
 
 // EntryRequest asks any holder for the entries after After, up to Through.

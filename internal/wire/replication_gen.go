@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Ack) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -55,6 +55,8 @@ func (z *Ack) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Flush)
 	o = msgp.AppendBool(o, z.LowSpace)
 	o = msgp.AppendUint8(o, z.SpaceLevel)
+	o = msgp.AppendInt64(o, z.FreeBytes)
+	o = msgp.AppendUint64(o, z.Declined)
 	return
 }
 
@@ -197,6 +199,22 @@ func (z *Ack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FreeBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FreeBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Declined, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Declined")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -211,7 +229,7 @@ func (z *Ack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Ack) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize() + z.Ballot.Msgsize() + z.Since.Msgsize() + z.Prepared.Msgsize() + z.Received.Msgsize() + msgp.BoolSize + z.DamagedThrough.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Fetched) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Damaged) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
+	s = 1 + z.Partition.Msgsize() + z.Ballot.Msgsize() + z.Since.Msgsize() + z.Prepared.Msgsize() + z.Received.Msgsize() + msgp.BoolSize + z.DamagedThrough.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Fetched) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Damaged) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 

@@ -19,10 +19,12 @@ type mergeState struct {
 	isPostponed bool
 	// unfinished is the last full merge that an installed step has left. It may no longer apply.
 	unfinished *table.FullMerge
-	garbage    garbageState
-	rewrites   rewriteState
-	backlog    backlogState
-	pins       []pin
+	// mustMergeAllRuns is set from the end of a merge of the oldest runs that did not fit, until the next step.
+	mustMergeAllRuns bool
+	garbage          garbageState
+	rewrites         rewriteState
+	backlog          backlogState
+	pins             []pin
 	// nearlyFullUntil is nearlyFullDuration after a member was last full.
 	nearlyFullUntil time.Duration
 	// lowSpaceUntil is when a follower's last report of low space expires.
@@ -81,6 +83,9 @@ func (s *Scheduler) maybeStartCompaction() {
 	s.endExcessivePins()
 	request := s.reportBacklog()
 	request.Pinned = s.listPinnedFiles()
+	if !s.merges.mustMergeAllRuns {
+		request.FreeSize, _ = s.replica.GetLowestFreeBytes()
+	}
 	if !s.env.Tables.AdmitCompaction(s.partition, &request, s.resumeMerges) {
 		return
 	}
@@ -94,6 +99,9 @@ func (s *Scheduler) maybeStartCompaction() {
 	s.env.Tables.Compact(s.partition, request, func(compaction table.Compaction, err error) {
 		if errors.Is(err, engine.ErrNoMergeSpace) {
 			s.compaction, s.merges.mayBeDue = nil, true
+			if s.merges.mustMergeAllRuns = false; s.FindFullMember() != "" {
+				s.maybeRestartMerge()
+			}
 			return
 		}
 		s.compaction.compaction = compaction
@@ -115,6 +123,7 @@ func (s *Scheduler) installCompaction() {
 		s.abandonCompaction()
 	case s.installManifest(manifest):
 		s.compaction, s.merges.unfinished = nil, cmp.Or(result.GetUnfinishedMerge(), s.merges.unfinished)
+		s.merges.mustMergeAllRuns = false
 		s.merges.garbage.freedSize += base.GetSize() - manifest.GetSize()
 	}
 }

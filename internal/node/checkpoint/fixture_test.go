@@ -12,7 +12,8 @@ import (
 type testPrimary struct {
 	componenttest.View
 	unimplemented
-	elapsed time.Duration
+	elapsed   time.Duration
+	decliners []model.NodeID
 }
 
 type unimplemented struct {
@@ -23,6 +24,8 @@ type unimplemented struct {
 func (p *testPrimary) Now() time.Duration { return time.Second + p.elapsed }
 
 func (p *testPrimary) GetNextDecree() model.Decree { return p.GetLastDecree() + 1 }
+
+func (p *testPrimary) ListDecliners(uint64) []model.NodeID { return p.decliners }
 
 func (*testPrimary) MaybeReleaseTables() {}
 

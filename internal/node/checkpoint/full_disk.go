@@ -28,6 +28,8 @@ const (
 	nearlyFullDuration = time.Minute
 	// fullOfferTimeout is how long the output of a merge waits for a full follower, if a merge in steps is due instead.
 	fullOfferTimeout = 5 * time.Second
+	// declinedOfferTimeout is the wait for a follower that has no space for that output, and then the pause in which it can ship its own.
+	declinedOfferTimeout = time.Second
 )
 
 // An EXPIRE or PERSIST writes the whole value again, and a delete the key. On a full disk, those may take 1/rewriteSizeDivisor of
@@ -121,14 +123,33 @@ func (s *Scheduler) tickFullDisk(now time.Duration) {
 		s.abandonCompaction()
 	}
 	switch unfinished := s.merges.unfinished; {
-	case job.compaction.IsUsualStep():
+	case job.compaction.IsUsualStep() && len(s.replica.ListDecliners(job.offer.ID)) == 0:
 	case !unfinished.AppliesTo(s.replica.GetManifest()):
 		if s.GetGarbageSize() > job.offer.Manifest.GetSize()/2 {
 			s.abandonCompaction()
 		}
-	case len(s.replica.GetManifest().Files) > len(unfinished.ListFiles()):
-		// The step does not fit, and only a new merge includes the deletes that have been flushed since.
-		s.merges.unfinished = nil
+	case s.maybeRestartMerge():
+		s.abandonCompaction()
+	}
+}
+
+// maybeRestartMerge forgets the unfinished merge, whose step does not fit, if only a new one includes the newest deletes. A merge that has
+// omitted runs is followed by one of all runs, since the estimate of their garbage may have come after its start.
+func (s *Scheduler) maybeRestartMerge() bool {
+	unfinished, manifest := s.merges.unfinished, s.replica.GetManifest()
+	if !unfinished.AppliesTo(manifest) || !unfinished.PrecedesFlush(manifest) && !unfinished.OmitsRuns() {
+		return false
+	}
+	s.merges.unfinished, s.merges.mustMergeAllRuns = nil, unfinished.OmitsRuns()
+	return true
+}
+
+// maybeYieldMerge gives up an output that a follower with a lower ID has declined, if that follower may hold an output for which this disk
+// has no room. Without it, both would wait until their garbage has filled the disks.
+func (s *Scheduler) maybeYieldMerge(now time.Duration) {
+	if job := s.compaction; job.isOffered() && now-job.offeredAt > declinedOfferTimeout && s.mayBlockOtherMerge(job) &&
+		slices.ContainsFunc(s.replica.ListDecliners(job.offer.ID), func(node model.NodeID) bool { return node < s.env.Node }) {
+		*s.turn = MergeTurn{expiresAt: now + declinedOfferTimeout}
 		s.abandonCompaction()
 	}
 }

@@ -109,6 +109,7 @@ func (s *Scheduler) Tick(now time.Duration) {
 	merges, manifest := &s.merges, s.replica.GetManifest()
 	state := &merges.garbage
 	merges.mayBeDue, merges.isPostponed = merges.mayBeDue || merges.isPostponed, false
+	s.maybeYieldMerge(now)
 	if now < state.checkAt {
 		return
 	}

@@ -64,3 +64,26 @@ func TestPrimaryGivesUpAnOutputThatMayBlockAnotherMerge(t *testing.T) {
 		require.NoError(t, store.Close())
 	}
 }
+
+// The disks are not full yet, so the garbage of both partitions would grow until they are.
+func TestPrimaryGivesUpAnOutputThatALowerNodeHasDeclined(t *testing.T) {
+	for decliner, yields := range map[model.NodeID]bool{0: true, 2: false} {
+		store, err := table.Open(limitedFS{vfs.NewMemory(), 0}, table.Options{})
+		require.NoError(t, err)
+		flush := store.NewFlush(0, &model.Manifest{}, []model.Entry{{Kind: model.EntrySet, Decree: 1, Key: []byte("key")}}, nil, model.FileID{})
+		_, err = flush.Advance()
+		require.NoError(t, err)
+
+		s, primary := newFullScheduler(0)
+		s.env.Tables, s.env.FullNodes = engine.New(clockHost{}, store), nil
+		s.compaction = &tableJob{offer: wire.Offer{Manifest: &model.Manifest{Files: flush.GetResult().Output}}, offeredAt: primary.Now()}
+		primary.elapsed += declinedOfferTimeout + 1
+		s.maybeYieldMerge(primary.Now())
+		require.NotNil(t, s.compaction, "a follower that is still fetching has not declined")
+
+		primary.decliners = []model.NodeID{decliner}
+		s.maybeYieldMerge(primary.Now())
+		require.Equal(t, yields, s.compaction == nil, "node %d", decliner)
+		require.NoError(t, store.Close())
+	}
+}

@@ -25,6 +25,11 @@ type Primary interface {
 	AnnounceOffers()
 	// IsFetchedByAll reports whether every awaited follower has the tables of an offer.
 	IsFetchedByAll(offerID uint64) bool
+	// GetLowestFreeBytes returns the free space of the two fullest disks among the primary and its awaited followers. An unknown
+	// one is math.MaxInt64.
+	GetLowestFreeBytes() (lowest, secondLowest int64)
+	// ListDecliners returns the awaited followers that have no space for an offer.
+	ListDecliners(offerID uint64) []model.NodeID
 	// AppendInstall returns the decree of a new install entry, or 0 if the decree limit is reached.
 	AppendInstall(manifest *model.Manifest) (model.Decree, error)
 	// AdvanceRepair takes the next step of a salvage or an approval. It reports whether other jobs must wait for that.

@@ -36,6 +36,8 @@ type Shared struct {
 	DownNodes []model.NodeID
 	// MemoryTableSize is the part of the setting memory_table_size for which the node has memory.
 	MemoryTableSize int64
+	// FreeBytes is the last measurement of the disk's free space.
+	FreeBytes int64
 	// RestoreFlushSize is the size of entries from the archive at which an assembler writes a table.
 	RestoreFlushSize int64
 }

@@ -39,7 +39,7 @@ func (i *Installer) CancelFetches() {
 	for _, offer := range i.offers {
 		offer.cancel()
 	}
-	i.offers, i.isNewCopy = nil, false
+	i.offers, i.declinedOffer, i.isNewCopy = nil, 0, false
 }
 
 // adoptManifest switches to the manifest of a finished fetch, unless the log's base is beyond maxBase by then. It

@@ -57,6 +57,8 @@ type Installer struct {
 	mergeDecree model.Decree
 	// offers fetches the outputs of the primary's jobs.
 	offers []*tableFetch
+	// declinedOffer is the ID of the listed offer for which the disk has no space, or 0.
+	declinedOffer uint64
 }
 
 // NewInstaller returns the installer of an empty replica.

@@ -26,6 +26,7 @@ func (i *Installer) FetchOffers(offers []wire.Offer, source model.NodeID) {
 	if hasAbandoned {
 		defer i.replica.DeleteAbandonedTables()
 	}
+	i.declinedOffer = 0
 	for _, offer := range offers {
 		if offer.Manifest == nil || slices.ContainsFunc(i.offers, func(fetch *tableFetch) bool { return fetch.id == offer.ID }) {
 			continue
@@ -33,6 +34,7 @@ func (i *Installer) FetchOffers(offers []wire.Offer, source model.NodeID) {
 		// The output of a merge has no position. Nothing waits for it, and the primary repeats its offer.
 		urgency := transfer.Checkpoint
 		if offer.Manifest.Position.Decree == 0 && !i.env.Tables.HasSpaceForMerge(i.env.Tables.CountMissingBytes(i.partition, offer.Manifest)) {
+			i.declinedOffer = offer.ID
 			continue
 		} else if offer.Manifest.Position.Decree == 0 && offer.Manifest.GetSize() > maxUnpacedMergeSize {
 			urgency = transfer.MergedTables
@@ -48,6 +50,9 @@ func (i *Installer) FetchOffers(offers []wire.Offer, source model.NodeID) {
 		i.offers = append(i.offers, fetch)
 	}
 }
+
+// GetDeclinedOffer returns wire.Ack.Declined.
+func (i *Installer) GetDeclinedOffer() uint64 { return i.declinedOffer }
 
 // ReportOffers adds each fetched offer to ack, as fetched or as damaged.
 func (i *Installer) ReportOffers(ack *wire.Ack) {

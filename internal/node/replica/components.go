@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -89,6 +91,25 @@ func (o owner) IsFetchedByAll(offerID uint64) bool {
 	return !slices.ContainsFunc(o.primary.followers, func(follower *progress) bool {
 		return follower.isAwaited() && !slices.Contains(follower.fetched, offerID)
 	})
+}
+
+func (o owner) GetLowestFreeBytes() (lowest, secondLowest int64) {
+	lowest, secondLowest = cmp.Or(o.env.FreeBytes, math.MaxInt64), math.MaxInt64
+	for _, follower := range o.primary.followers {
+		if follower.isAwaited() && follower.freeBytes > 0 {
+			lowest, secondLowest = min(lowest, follower.freeBytes), min(secondLowest, max(lowest, follower.freeBytes))
+		}
+	}
+	return lowest, secondLowest
+}
+
+func (o owner) ListDecliners(offerID uint64) (nodes []model.NodeID) {
+	for _, follower := range o.primary.followers {
+		if follower.isAwaited() && follower.declined == offerID {
+			nodes = append(nodes, follower.grant.Node)
+		}
+	}
+	return nodes
 }
 
 func (o owner) AppendInstall(manifest *model.Manifest) (model.Decree, error) {

@@ -179,6 +179,7 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 	}
 	follower.received, follower.sent = ack.Received, max(follower.sent, ack.Received)
 	follower.check, follower.fetched = max(follower.check, ack.Check), ack.Fetched
+	follower.freeBytes, follower.declined = ack.FreeBytes, ack.Declined
 	// A new learner asks twice: for its grant, and for the primary's first probe.
 	isRepeated := follower.isReplicating() && ack.Received == follower.resentAfter && r.env.Now()-follower.resentAt < component.RetryInterval
 	if ack.Resend && !isRepeated {

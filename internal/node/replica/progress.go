@@ -41,6 +41,9 @@ type progress struct {
 	// offersChanged is set when the next Prepare must list the offers.
 	offersChanged bool
 	fetched       []uint64
+	// freeBytes and declined are those of the last wire.Ack.
+	freeBytes int64
+	declined  uint64
 	// hasAcknowledged is set by the first Ack, which shows that the follower has synced a record of this ballot.
 	hasAcknowledged bool
 	// isNewCopy is set if that Ack showed an empty log. A fixed rate of the rebuild then sets isSendDelayed after each window.

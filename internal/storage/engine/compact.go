@@ -101,7 +101,7 @@ func (e *Engine) planCompaction(p *partitionState, request CompactionRequest, ki
 	if kind == mergequeue.Full && request.Unfinished.AppliesTo(manifest) {
 		full = request.Unfinished.AdaptStepSize(manifest)
 	} else if kind == mergequeue.Full {
-		full = e.Store.StartFullMerge(manifest)
+		full = e.Store.StartMergeWithin(manifest, request.GarbageSize, request.getFreeSize()-GetGrowthSpace(0, manifest.GetSize()))
 	}
 	job = &mergeJob{pool: &e.compactionPool, gapPolicy: allowNoGaps}
 	if full != nil {

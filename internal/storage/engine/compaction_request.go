@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -26,6 +27,8 @@ type CompactionRequest struct {
 	LaterEntries []model.Entry
 	// Space lowers the garbage at which a full merge is due.
 	Space mergequeue.Space
+	// FreeSize is the free space of the fullest disk that stores the output, or 0 if that is unknown.
+	FreeSize int64
 	// DefersFullMerge leaves the oldest run, and the files of Unfinished, as they are.
 	DefersFullMerge bool
 	// IsCancelled, if set, ends the compaction with context.Canceled once it reports true.
@@ -40,6 +43,8 @@ func (r CompactionRequest) GetBacklog() mergequeue.Backlog {
 	}
 }
 
+func (r CompactionRequest) getFreeSize() int64 { return cmp.Or(r.FreeSize, math.MaxInt64) }
+
 // SelectMerge returns the merge that is due among the files that are available, and its inputs. Unfinished merges come first, and
 // otherwise those that gain the most for each byte.
 func (r CompactionRequest) SelectMerge(isUnavailable func(*model.TableFile) bool) (mergequeue.Merge, []model.TableFile) {
@@ -53,7 +58,8 @@ func (r CompactionRequest) SelectMerge(isUnavailable func(*model.TableFile) bool
 		newer := files[:len(files)-len(merging)]
 		inputs = table.PickCompaction(r.Manifest, 0, func(file *model.TableFile) bool { return !slices.Contains(newer, *file) || isExcluded(file) })
 		isSuspended := slices.ContainsFunc(merging, func(file model.TableFile) bool { return isExcluded(&file) })
-		if !isSuspended && (len(inputs) == 0 || table.CountRuns(r.Manifest) <= table.MaxRunCount) {
+		isTooLarge := 2*(&model.Manifest{Files: inputs}).GetSize() > r.getFreeSize()
+		if !isSuspended && (len(inputs) == 0 || isTooLarge || table.CountRuns(r.Manifest) <= table.MaxRunCount) {
 			return mergequeue.Merge{Kind: mergequeue.Full, Priority: math.Inf(1)}, merging
 		}
 	} else {

@@ -14,8 +14,10 @@ const (
 	// A merge leaves as much space as its output for the log and for flushes, up to 1/mergeMarginDivisor of the tables, within
 	// minMergeMargin and maxMergeMargin. With more, the step that holds all newer runs would not fit in a full node's reserve.
 	minMergeMargin, maxMergeMargin, mergeMarginDivisor = 8 << 20, 64 << 20, 32
-	// The reserve of a small node has only 1/maxMarginDivisor of the tables for that margin.
-	maxMarginDivisor = 8
+	// The reserve of a small node is 1/smallReserveDivisor of the tables, and has at most 1/maxMarginDivisor of them for that margin.
+	maxMarginDivisor, smallReserveDivisor = 8, 4
+	// The margin is still 1/minMarginDivisor of a step that takes most of that reserve.
+	minMarginDivisor = 3
 	// Space is low once less than 1/lowSpaceDivisor of the tables' size would be free during a full merge.
 	lowSpaceDivisor = 4
 	// Garbage also counts more once less than 1/lowSlackDivisor of it is free above the reserve, which is larger on a small node.
@@ -52,16 +54,23 @@ func (e *Engine) HasSpaceForMerge(size int64) bool {
 	available := e.getFreeSize() - e.space.mergeSize - e.GetStats().BytesUnshipped
 	tableSize := e.Store.GetCompleteBytes()
 	margin := min(max(tableSize/mergeMarginDivisor, minMergeMargin), maxMergeMargin, tableSize/maxMarginDivisor)
+	// A step may be a large part of a small node. Its margin then takes only half of what it leaves of the reserve.
+	margin = min(margin, max((tableSize/smallReserveDivisor-size)/2, size/minMarginDivisor))
 	return size+min(size, margin) <= available
 }
 
 // IsMerging reports whether a compaction is writing tables.
 func (e *Engine) IsMerging() bool { return e.space.mergeSize > 0 }
 
-// HasSpaceForGrowth reports whether the tables can grow by size, and leave the space of a step and its margin. It is cheap enough
-// for each write.
-func (e *Engine) HasSpaceForGrowth(size int64) bool {
-	return size+min(size/2, 2*minMergeMargin) <= e.getFreeSize()
+// GetGrowthSpace returns the free space with which a partition of tableSize bytes can grow by size, and leave the space of a step
+// and its margin. The last step needs those as much as the first.
+func GetGrowthSpace(size, tableSize int64) int64 {
+	return size + min(max(size/2, tableSize/maxMarginDivisor), 3*minMergeMargin)
+}
+
+// HasSpaceForGrowth compares GetGrowthSpace with this disk. It is cheap enough for each write.
+func (e *Engine) HasSpaceForGrowth(size, tableSize int64) bool {
+	return GetGrowthSpace(size, tableSize) <= e.getFreeSize()
 }
 
 // HasSpaceForFullMerge reports whether a full merge of manifest could still start once addedSize more bytes are in use.

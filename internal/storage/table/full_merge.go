@@ -1,6 +1,7 @@
 package table
 
 import (
+	"math"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -24,6 +25,8 @@ type FullMerge struct {
 	gaps []model.LostBlock
 	// through becomes the Through of each step's output.
 	through model.Position
+	// newest is the Through of the manifest's first file at the start. It is later than through if the merge omits runs.
+	newest model.Position
 	// lower is the first key of the next step.
 	lower string
 	// fileSize is the usual size of a step, and stepSize that of the next one.
@@ -34,18 +37,51 @@ type FullMerge struct {
 
 // StartFullMerge returns nil if manifest has no file.
 func (s *Store) StartFullMerge(manifest *model.Manifest) *FullMerge {
+	return s.StartMergeWithin(manifest, 0, math.MaxInt64)
+}
+
+// StartMergeWithin is StartFullMerge for a disk that can store maxGrowth bytes twice. If the newer runs less garbageSize exceed that,
+// the merge omits the newest runs, as if they had been flushed since its start. Each such merge leaves less for the next one to store
+// twice, so the space of one run suffices to reach the deletes.
+func (s *Store) StartMergeWithin(manifest *model.Manifest, garbageSize, maxGrowth int64) *FullMerge {
 	if len(manifest.Files) == 0 {
 		return nil
 	}
-	oldest := listOldestFiles(manifest.Files)
+	files := listMergeableFiles(manifest, garbageSize, maxGrowth)
+	oldest := listOldestFiles(files)
 	size := min(max(joinRuns(groupRuns(oldest, nil)).size/stepCount, s.minStepSize), maxStepSize)
-	full := &FullMerge{files: manifest.Files, remaining: oldest, through: manifest.Files[0].Through, fileSize: size, stepSize: size}
-	full.oldestSize, full.newerSize = sumSizes(oldest), manifest.GetSize()-sumSizes(oldest)
+	full := &FullMerge{files: files, remaining: oldest, through: files[0].Through, newest: manifest.Files[0].Through, fileSize: size, stepSize: size}
+	full.oldestSize, full.newerSize = sumSizes(oldest), sumSizes(files)-sumSizes(oldest)
 	for _, gap := range manifest.Gaps {
 		full.gaps = append(full.gaps, gap.Lost)
 	}
 	slices.SortFunc(full.gaps, model.LostBlock.Compare)
 	return full
+}
+
+// listMergeableFiles returns the most runs whose merge enlarges the oldest by at most maxGrowth, or else those that enlarge it least.
+func listMergeableFiles(manifest *model.Manifest, garbageSize, maxGrowth int64) []model.TableFile {
+	runs := groupRuns(manifest.Files, nil)
+	if len(runs) < 3 {
+		return manifest.Files
+	}
+	first := len(runs) - 2
+	maxGrowth = max(maxGrowth, runs[first].size)
+	if GetNewerSize(manifest)-garbageSize <= maxGrowth {
+		return manifest.Files
+	}
+	for growth := runs[first].size; first > 0 && growth+runs[first-1].size <= maxGrowth; first-- {
+		growth += runs[first-1].size
+	}
+	return manifest.Files[joinRuns(runs[:first]).end:]
+}
+
+// OmitsRuns reports whether the merge began without the newest runs.
+func (f *FullMerge) OmitsRuns() bool { return f.through != f.newest }
+
+// PrecedesFlush reports whether manifest has writes that were flushed after the merge's start.
+func (f *FullMerge) PrecedesFlush(manifest *model.Manifest) bool {
+	return manifest.Files[0].Through.Decree > f.newest.Decree
 }
 
 // listOldestFiles returns the oldest run, and before it the files whose keys precede those of every older file. An approval or
@@ -117,7 +153,7 @@ func (f *FullMerge) EstimateMergeGrowth(manifest *model.Manifest) int64 {
 	}
 	remainingShare := min(float64(sumSizes(f.remaining))/float64(f.oldestSize), 1)
 	// The flushes since its start need their space only after it has freed its own inputs.
-	return max(int64(remainingShare*float64(f.newerSize)), manifest.GetSize()-sumSizes(f.files)-f.newerSize)
+	return int64(remainingShare*float64(f.newerSize)) + max(manifest.GetSize()-sumSizes(f.files)-f.newerSize, 0)
 }
 
 // NewStep is NewMerge for the next step of full, which applies to manifest. The result permits no AddGap.

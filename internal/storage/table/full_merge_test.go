@@ -155,3 +155,52 @@ func TestFullMergeHasStepsAfterASalvageOfTheLastTablesFirstKeys(t *testing.T) {
 	require.Equal(t, manifest.Files[:3], full.remaining)
 	require.Less(t, full.EstimateStepSize(), int64(minStepSize+4096))
 }
+
+// A merge of the oldest runs may follow an abandoned one, whose output already has the records of the runs that it omits.
+func TestMergesWithinLittleSpaceChangeNoAnswer(t *testing.T) {
+	const keyCount, runCount = 600, 6
+	for seed := range uint64(30) {
+		random, store := rand.New(rand.NewPCG(seed, 0)), openStore(t, vfs.NewMemory(), Options{MinStepSize: 16 << 10})
+		store.targetFileSize = 16 << 10
+		manifest := &model.Manifest{}
+		for run := range uint64(runCount) {
+			entries := slices.DeleteFunc(generateEntries(0, keyCount, 256, byte(run)), func(model.Entry) bool { return random.IntN(2) == 0 })
+			for index := range entries {
+				if random.IntN(4) == 0 {
+					entries[index] = model.Entry{Kind: model.EntryDelete, Key: entries[index].Key}
+				}
+			}
+			manifest = flushEntries(t, store, manifest, entries, run+1)
+		}
+		readKeys := func() (answers []string) {
+			for index := range keyCount {
+				value, _, err := store.Get(testPartition, manifest, formatKey(index))
+				if err != nil {
+					require.ErrorIs(t, err, ErrDamaged)
+					value = []byte("damaged")
+				}
+				answers = append(answers, string(value))
+			}
+			return answers
+		}
+		if seed%2 == 0 {
+			manifest = loseRandomBlock(t, store, manifest, random, 0)
+		}
+		expected, id, partialCount := readKeys(), model.FileID{Ballot: 1}, 0
+		for round := 0; CountRuns(manifest) > 1; round++ {
+			require.Less(t, round, 4*runCount, "seed %d", seed)
+			full, mayAbandon := store.StartMergeWithin(manifest, 0, random.Int64N(manifest.GetSize()/3)), round < 3 && round%2 == 0
+			if mayAbandon {
+				full = store.StartFullMerge(manifest)
+			} else if len(full.ListFiles()) < len(manifest.Files) {
+				partialCount++
+			}
+			for stepCount := 0; full != nil && (!mayAbandon || stepCount <= round); id.Sequence, stepCount = id.Sequence+1, stepCount+1 {
+				merge := store.NewStep(testPartition, manifest, full, id)
+				manifest, full = runMerge(t, merge, manifest), merge.GetResult().GetUnfinishedMerge()
+				require.True(t, slices.Equal(expected, readKeys()), "seed %d, round %d", seed, round)
+			}
+		}
+		require.Positive(t, partialCount, "seed %d", seed)
+	}
+}

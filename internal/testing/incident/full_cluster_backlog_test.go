@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -99,6 +98,36 @@ func TestDeletesOnDisksWithoutRoomForTheNewerRuns(t *testing.T) {
 			s.pollUntil(time.Minute, "the key is deleted", func() bool { return s.RouteRequest(wire.OperationDelete, formatFillingKey(index)).IsOK() })
 		}
 		s.Run(waitTimeout)
-		knownbug.ExpectSymptom(s.t, 2410, s.getManifest().GetSize() > fullSize*95/100, "the deletes of 15% of the keys free no space")
+		require.LessOrEqual(s.t, s.getManifest().GetSize(), fullSize*95/100)
+	})
+}
+
+// Only the backups' disks are small, and the leader's list of full nodes does not arrive, as it comes too late for a fast writer.
+func TestValuesWaitForAMergeThatWouldLoseTheSpaceOfTheBackups(t *testing.T) {
+	runScript(t, smallDiskOptions, func(s *scenario) {
+		s.SetValueSize(fillingValueSize)
+		interceptMessages(s, anyAddress, anyAddress, sim.Deliver, func(assignment *wire.Assignment) bool {
+			assignment.FullNodes = nil
+			return false
+		})
+		s.b.Disk.SetFreeBytes(new(int64(2 * smallDiskSize)))
+		s.c.Disk.SetFreeBytes(new(int64(2 * smallDiskSize)))
+		var refusal *sim.Call
+		keyCount := 0
+		for ; refusal == nil; keyCount++ {
+			require.Less(s.t, keyCount, 2*maxFillingKeyCount)
+			if call := s.Request(s.a.ID, wire.OperationSet, formatFillingKey(keyCount)); !call.IsOK() {
+				refusal = call
+			}
+		}
+		require.Contains(s.t, refusal.Response.Detail, "its merges lag")
+		freeBytes, err := s.b.Disk.FS().GetFreeBytes()
+		require.NoError(s.t, err)
+		require.Greater(s.t, freeBytes, table.GetNewerSize(s.getManifest()))
+		s.restoreNetwork()
+		for index := range keyCount * 3 / 10 {
+			s.pollUntil(time.Minute, "the key is deleted", func() bool { return s.RouteRequest(wire.OperationDelete, formatFillingKey(index)).IsOK() })
+		}
+		s.waitUntilValueIsAccepted()
 	})
 }

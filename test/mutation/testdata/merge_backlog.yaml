@@ -6,7 +6,19 @@
   test: TestDelayedMergeKeepsItsSpace
 - name: values_wait_for_an_outrun_merge
   file: node/checkpoint/backlog.go
-  text: '!s.env.Tables.HasSpaceForGrowth(state.growth+2*unflushedSize)'
+  text: '!s.env.Tables.HasSpaceForGrowth(growth, state.size)'
   replacement: 'false'
   package: testing/incident
   test: TestValuesWaitForAMergeThatWouldLoseItsSpace
+- name: values_wait_for_the_space_of_the_backups
+  file: node/replica/follower.go
+  text: 'ack.FreeBytes, ack.Declined = r.env.FreeBytes,'
+  replacement: 'ack.FreeBytes, ack.Declined = 0,'
+  package: testing/incident
+  test: TestValuesWaitForAMergeThatWouldLoseTheSpaceOfTheBackups
+- name: merge_omits_the_runs_that_do_not_fit
+  file: storage/table/full_merge.go
+  text: 'if len(runs) < 3 {'
+  replacement: 'if true {'
+  package: testing/incident
+  test: TestDeletesOnDisksWithoutRoomForTheNewerRuns
