@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -20,6 +21,8 @@ type healthState struct {
 	// isReferenceDue is set from an impaired peer's probe until the next sync is timed.
 	isReferenceDue bool
 	linkChecks     []*linkCheck
+	// readStall is how long one read of a table has been running, once that has reached the stall timeout.
+	readStall time.Duration
 }
 
 func (n *Node) isImpaired() bool { return n.health.check.Impairment != wire.ImpairmentNone }
@@ -31,10 +34,21 @@ func (n *Node) applyHealthCheck(check *wire.HealthCheck) {
 }
 
 func (n *Node) tickHealth(now time.Duration) {
+	if n.health.readStall = time.Duration(n.GetTableReads().Tick()) * TickInterval; n.health.readStall < n.env.StallTimeout {
+		n.health.readStall = 0
+	}
 	n.sendProbes(now)
 	n.tickLinkChecks(now)
 	n.timeDisk(now)
 	n.health.probes.watched = n.health.probes.watched[:0]
+}
+
+// GetTableReads returns the monitor of the reads of the node's tables.
+func (n *Node) GetTableReads() *table.ReadMonitor { return &n.env.Tables.Store.Reads }
+
+// needsReference reports whether the disk may have hung. The leader can tell that from a general slowness only if idle peers time theirs.
+func (n *Node) needsReference() bool {
+	return n.health.readStall > 0 || time.Duration(n.log.stalledTickCount)*TickInterval > n.env.StallTimeout
 }
 
 // timeDisk measures how long the newest log record takes to become durable. An impaired node appends one for that. So does
@@ -63,6 +77,7 @@ func (n *Node) takeHealthReport(now time.Duration) *wire.HealthReport {
 	report := n.health.report
 	n.health.report = wire.HealthReport{}
 	report.Impairment, report.Silences = n.health.check.Impairment, n.health.probes.listSilences(now)
+	report.DiskDelay = max(report.DiskDelay, n.health.readStall)
 	report.Absences, report.AbsencesAt = n.health.check.Absences, n.health.check.AbsencesAt
 	return &report
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/node/admission"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 const (
@@ -82,6 +83,9 @@ func (n *Node) appendRecord(header *model.LogHeader, payload []byte) wal.LSN {
 		log.awaited = log.appended
 	}
 	n.health.report.LoggedBytes += int64(len(payload))
+	if header.Entry != nil && len(payload) >= wire.LargePacketSize {
+		n.health.probes.unpaddedUntil = n.driver.Now() + largeProbeInterval
+	}
 	return log.appended
 }
 

@@ -16,6 +16,10 @@ const (
 	maxUrgentProbeCount = 4
 	// paddedProbeTimeout is how long a padded probe may delay the next one.
 	paddedProbeTimeout = time.Second
+	// largeProbeInterval spaces the probes that fill a packet. A wrong MTU stalls their connection, which the silence then shows.
+	largeProbeInterval = 5 * time.Second
+	// A node that the leader suspects sends up to suspectProbeCount of them in that interval, so that the silent links tell which end is at fault.
+	suspectProbeCount = 3
 )
 
 // probePadding takes 300 ms there and back at 200 kB/s, and 0.5 ms at 1 Gbit/s.
@@ -40,6 +44,12 @@ type probeState struct {
 	// turn is the peer that was last probed in turn, at turnAt.
 	turn   model.NodeID
 	turnAt time.Duration
+	// largeCount counts the probes of wire.LargePacketSize since largeAt.
+	largeCount int
+	largeAt    time.Duration
+	// unpaddedUntil is largeProbeInterval after an echo that took over a tick, or a large entry. Padding would add to the queue of
+	// such a link, and the replication of such an entry tests the MTU as well.
+	unpaddedUntil time.Duration
 }
 
 // insertNode adds node to the sorted set nodes.
@@ -92,7 +102,7 @@ func (n *Node) sendProbes(now time.Duration) {
 		index, _ := slices.BinarySearch(peers, probes.turn+1)
 		probes.turn, probes.turnAt = peers[index%len(peers)], now
 		if !slices.Contains(urgent, probes.turn) {
-			n.sendProbe(probes.turn, now, n.isImpaired())
+			n.sendProbe(probes.turn, now, n.selectPaddingSize(now))
 		}
 	}
 	first := 0
@@ -101,7 +111,7 @@ func (n *Node) sendProbes(now time.Duration) {
 	}
 	for offset := range min(len(urgent), maxUrgentProbeCount) {
 		probes.lastUrgent = urgent[(first+offset)%len(urgent)]
-		n.sendProbe(probes.lastUrgent, now, false)
+		n.sendProbe(probes.lastUrgent, now, 0)
 	}
 }
 
@@ -115,14 +125,37 @@ func (n *Node) isTurnDue(now time.Duration) bool {
 	return n.env.TickCount%ticksPerProbe == 0 || len(probes.pending) > 0 || n.lease.renewed < n.lease.sequence
 }
 
+// selectPaddingSize returns the padding of a probe in turn, and counts it.
+func (n *Node) selectPaddingSize(now time.Duration) int {
+	probes := &n.health.probes
+	if probes.largeAt == 0 {
+		probes.largeAt, probes.largeCount = now, 1 // A start may be part of a mass recovery.
+	} else if now-probes.largeAt >= largeProbeInterval {
+		probes.largeAt, probes.largeCount = now, 0
+	}
+	switch isSuspected := len(n.health.check.Peers) > 0; {
+	case n.isImpaired():
+		return len(probePadding)
+	case n.needsReference():
+		return 1
+	case now < probes.unpaddedUntil:
+		return 0
+	case probes.largeCount == 0 && len(probes.pending) == 0 || isSuspected && probes.largeCount < suspectProbeCount:
+		probes.largeCount++
+		return wire.LargePacketSize
+	default:
+		return 0
+	}
+}
+
 func (s *probeState) findPending(peer model.NodeID) int {
 	return slices.IndexFunc(s.pending, func(pending pendingProbe) bool { return pending.peer == peer })
 }
 
-func (n *Node) sendProbe(peer model.NodeID, now time.Duration, isPadded bool) {
+func (n *Node) sendProbe(peer model.NodeID, now time.Duration, paddingSize int) {
 	probes, probe := &n.health.probes, &wire.PeerProbe{Run: n.identity.current.Run, SentAt: now}
-	if isPadded {
-		probe.Padding = probePadding[:]
+	if paddingSize > 0 {
+		probe.Padding = probePadding[:paddingSize]
 	}
 	if index := probes.findPending(peer); index >= 0 {
 		probes.pending[index].sentAt = now
@@ -136,7 +169,7 @@ func (n *Node) handleProbe(from model.NodeID, probe *wire.PeerProbe) {
 	probes, report, now := &n.health.probes, &n.health.report, n.driver.Now()
 	report.Heard = insertNode(report.Heard, from)
 	if !probe.IsEcho {
-		probe.IsEcho, n.health.isReferenceDue = true, n.health.isReferenceDue || len(probe.Padding) > 0
+		probe.IsEcho, n.health.isReferenceDue = true, n.health.isReferenceDue || len(probe.Padding) > 0 && len(probe.Padding) != wire.LargePacketSize
 		n.driver.SendLive(from, probe)
 		return
 	}
@@ -144,6 +177,9 @@ func (n *Node) handleProbe(from model.NodeID, probe *wire.PeerProbe) {
 	index := probes.findPending(from)
 	if index < 0 || probe.Run != n.identity.current.Run {
 		return
+	}
+	if now-probe.SentAt > TickInterval {
+		probes.unpaddedUntil = now + largeProbeInterval
 	}
 	// The oldest probe has waited longest, so later echoes of the same peer add nothing to a report.
 	if !slices.ContainsFunc(report.RoundTrips, func(known wire.PeerDelay) bool { return known.Node == from }) {

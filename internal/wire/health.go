@@ -20,13 +20,17 @@ const (
 	ImpairmentPauses
 )
 
+// LargePacketSize is the padding of a probe that fills a jumbo frame.
+const LargePacketSize = 10 << 10
+
 // PeerProbe measures the live connections between two nodes. It queues behind their replication messages.
 type PeerProbe struct {
 	// Run and SentAt identify the prober's run and a reading of its clock. The receiver returns them with IsEcho set.
 	Run    model.RunID
 	SentAt time.Duration
 	IsEcho bool
-	// Padding makes the round trip depend on the bandwidth. It is returned too.
+	// Padding makes the round trip depend on the bandwidth and the MTU. It is returned too. Unless it is empty or has
+	// LargePacketSize bytes, an idle receiver times its disk.
 	Padding []byte
 }
 
@@ -40,7 +44,7 @@ type PeerDelay struct {
 type HealthReport struct {
 	// Impairment is that of the newest HealthCheck. A new leader adopts it.
 	Impairment Impairment
-	// DiskDelay is how long a log record has waited to become durable, or 0 if the log was idle.
+	// DiskDelay is how long a log record has waited to become durable, or 0 if the log was idle. A stalled read of a table raises it.
 	DiskDelay  time.Duration
 	RoundTrips []PeerDelay
 	// Silences has the time since the last echo of each peer that owes one.

@@ -67,6 +67,7 @@ func (i *instance) startLeadership() {
 	i.machine.elected.Store(l)
 	i.goroutines.Go(func() { i.submitProposals(l) })
 	i.goroutines.Go(func() { i.watchDisk(l) })
+	i.goroutines.Go(func() { i.watchLargePackets(l) })
 	i.goroutines.Go(l.membership.maintainMembers)
 }
 

@@ -36,7 +36,7 @@ func (r Reporter) DescribeImpairment(verdict detector.Verdict) string {
 	var cause, measurement string
 	switch verdict.Impairment {
 	case wire.ImpairmentSlowDisk:
-		cause, measurement = "its disk is slow", "a log sync waits"
+		cause, measurement = "its disk is slow", "a log sync or a table read waits"
 	case wire.ImpairmentSlowLink:
 		cause, measurement = "its network link is slow", "a round trip takes"
 	case wire.ImpairmentPauses:

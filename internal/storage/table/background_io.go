@@ -20,9 +20,9 @@ func (d *disk) runInBackground(data []byte, offset int64, transfer func(part []b
 	return count, err
 }
 
-// readInBackground is file.ReadDeviceAt for work that no client awaits. A buffer of package bufferpool saves a copy.
-func (d *disk) readInBackground(file vfs.File, buffer []byte, offset int64) (int, error) {
-	return d.runInBackground(buffer, offset, file.ReadDeviceAt)
+// readInBackground is readDeviceAt for work that no client awaits. A buffer of package bufferpool saves a copy.
+func (h *handle) readInBackground(buffer []byte, offset int64) (int, error) {
+	return h.store.disk.runInBackground(buffer, offset, h.readDeviceAt)
 }
 
 // writeInBackground sends data to the device, which does not make it durable. After an error, earlier unsynced writes of file may

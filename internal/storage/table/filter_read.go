@@ -117,7 +117,7 @@ func (h *handle) getFilterSegment(index int64) ([]byte, error) {
 // readSegments returns nil unless all count segments from first on match their checksums.
 func (h *handle) readSegments(first, count int64) []byte {
 	segments := make([]byte, count*filterSegmentSize)
-	if _, err := h.file.ReadAt(segments, getSegmentKey(&h.descriptor, first).offset); err != nil {
+	if _, err := h.readAt(segments, getSegmentKey(&h.descriptor, first).offset); err != nil {
 		return nil
 	}
 	for index := range count {

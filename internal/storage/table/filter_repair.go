@@ -71,7 +71,7 @@ func (h *handle) restoreSegments(block int64, data []byte) error {
 		if !isSegmentValid(file, index, segment) {
 			continue
 		}
-		switch _, err := h.file.ReadAt(stored, fileOffset); {
+		switch _, err := h.readAt(stored, fileOffset); {
 		case err != nil && !errors.Is(err, io.EOF):
 			// A write to a part of an unreadable sector fails, and a write of all of it destroys what a later read may return.
 			h.store.receivedSegments.Add(pageKey{file.Digest, index}, bytes.Clone(segment))

@@ -45,6 +45,9 @@ type Options struct {
 
 // Store holds the tables of all of a node's partitions.
 type Store struct {
+	// Reads covers each read of a table that is in use.
+	Reads ReadMonitor
+
 	disk           disk
 	blockSize      int64
 	targetFileSize uint64

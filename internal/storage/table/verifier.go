@@ -82,10 +82,10 @@ func (v *verifier) checkBlock(block int64, data []byte) error {
 // readRaw fills buffer from offset. It returns the count of bytes before the end of the file, and the
 // offsets of the bad sectors among them.
 func (v *verifier) readRaw(buffer []byte, offset int64) (count int, badOffsets []int64, err error) {
-	read := v.file.ReadAt
+	read := v.readAt
 	if v.readsDevice {
 		read = func(buffer []byte, offset int64) (int, error) {
-			return v.store.disk.readInBackground(v.file, buffer, offset)
+			return v.readInBackground(buffer, offset)
 		}
 	}
 	if count, badOffsets, err = vfs.ReadAroundBadSectors(read, buffer, offset); errors.Is(err, io.EOF) {
@@ -122,7 +122,7 @@ func (v *verifier) readCopies(first, offset int64, buffer []byte, visit func(blo
 // rereadFromDevice replaces data if only the page cache has a bad copy of block, and otherwise returns cause.
 func (v *verifier) rereadFromDevice(block, offset int64, data []byte, cause error) error {
 	stored := make([]byte, len(data))
-	if _, err := v.file.ReadDeviceAt(stored, offset); err != nil || v.checkBlock(block, stored) != nil {
+	if _, err := v.readDeviceAt(stored, offset); err != nil || v.checkBlock(block, stored) != nil {
 		return cause
 	}
 	copy(data, stored)

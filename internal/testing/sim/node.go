@@ -212,6 +212,12 @@ func (n *Node) StallDisk(duration time.Duration) {
 	}
 }
 
+// StallTableRead makes one read of a table of the running node last for duration. Other disk work continues.
+func (n *Node) StallTableRead(duration time.Duration) {
+	count := n.run.node.GetTableReads().StartRead()
+	n.cluster.After(duration, func() { count.Add(-1) })
+}
+
 func (r *nodeRun) Exit(err error) {
 	r.cluster.tracef("n%d exits: %v", r.machine.ID, err)
 	r.cluster.After(0, func() {

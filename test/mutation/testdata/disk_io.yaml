@@ -90,7 +90,7 @@
   test: TestIncident39ScrubReadsTheDevice
 - name: table_resumed_fetch_reads_device
   file: storage/table/verifier.go
-  text: 'v.store.disk.readInBackground(v.file, buffer, offset)'
+  text: 'v.readInBackground(buffer, offset)'
   replacement: 'v.file.ReadAt(buffer, offset)'
   package: storage/transfer
   test: TestIncident38And41FetchAfterAFailedSyncIsDurable

@@ -142,7 +142,7 @@
   test: TestIncident57UnknownEntryIsRefused
 - name: write_idle_node_probes_its_peers
   file: node/peer_probes.go
-  text: 'n.sendProbe(probes.turn, now, n.isImpaired())'
+  text: 'n.sendProbe(probes.turn, now, n.selectPaddingSize(now))'
   replacement: ''
   package: testing/incident
   test: TestPrimaryThatOnlyTheMetadataServiceReachesIsReplacedWithinTwoLeases
