@@ -12,4 +12,5 @@ with a corrupt inode counts as missing, as a table does, and is created again un
 
 **Cost.** None.
 
-**Open.** A corrupt inode of a log file still keeps the node from its roles until `fsck` has run. No fix was tried. `TestCorruptInodeOfALogFile` marks it.
+**The node's own log** had the same fault: a corrupt inode of one of its files kept the node from its roles until `fsck` had run. Such a file now counts as deleted, so a running node rewrites it from
+memory. A stopped node has no other copy of those records, and refuses to start with an error that names the inode. `TestCorruptInodeOfALogFile` and `TestCorruptInodeOfAStoppedNodesSegmentIsARefusal` show both.

@@ -12,6 +12,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/node/responder"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
 
@@ -41,7 +42,7 @@ func (n *Node) loadFiles(found *diskFindings) (*wal.Scan, error) {
 		scanOptions.ReadAheadCount, replayer.shards = readAheadCount, make([]replayShard, min(n.options.StartThreadCount, maxReplayThreadCount))
 		go func() { _ = replayer.waitForTables() }() // The call below returns the result.
 	}
-	scan, err := wal.ScanLog(n.options.FS, scanOptions, replayer.visitRecord)
+	scan, err := wal.ScanLog(vfs.NewRelocating(n.options.FS), scanOptions, replayer.visitRecord)
 	if err = cmp.Or(replayer.applyQueuedRecords(), replayer.waitForTables(), err); err != nil {
 		if n.store != nil {
 			_ = n.store.Close()

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path"
 	"slices"
@@ -39,6 +40,9 @@ func (r *relocatingFS) getBaseName(name string) string {
 func (r *relocatingFS) useName(name string, operation func(baseName string) error) error {
 	for baseName := r.getBaseName(name); ; {
 		err := operation(baseName)
+		if baseName != name && errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s had a corrupt inode, which fsck may repair: %w", name, err)
+		}
 		if !isCorruptInode(err) || !r.hasCorruptInode(baseName) {
 			return err
 		}

@@ -59,3 +59,42 @@ func TestCorruptInodeOfARelocatedTable(t *testing.T) {
 		s.requireValues(writes...)
 	})
 }
+
+// The running node has every record in memory, so it replaces the file as it does a deleted one.
+func TestCorruptInodeOfALogFile(t *testing.T) {
+	type inodeFault struct {
+		index    int
+		runsFsck bool
+	}
+	variants := map[string]inodeFault{"segment": {0, false}, "segment, with fsck": {0, true}, "spare": {-2, false}, "catalog": {-1, false}, "catalog, with fsck": {-1, true}}
+	runVariants(t, withoutRemoteMarks, variants, func(s *scenario, variant inodeFault) {
+		writes, names := s.writeKeys(2), s.listFiles(s.c, "log")
+		s.c.Disk.SetDenial(fault.Denial{CorruptInodes: []string{"log/" + names[(variant.index+len(names))%len(names)]}})
+		s.Run(10 * time.Second)
+		s.waitUntilHealthy()
+		require.Len(s.t, s.getWriteSet(), 3)
+		writes = append(writes, s.writeKeys(2)...)
+		s.stopNodes(s.Nodes...)
+		if variant.runsFsck {
+			s.c.Disk.SetDenial(fault.Denial{})
+		}
+		s.startNodes(s.c)
+		s.waitForReader(s.c)
+		s.requireValues(writes...)
+	})
+}
+
+func TestCorruptInodeOfAStoppedNodesSegmentIsARefusal(t *testing.T) {
+	runScript(t, withoutRemoteMarks, func(s *scenario) {
+		write := s.writeKey()
+		s.stopNodes(s.Nodes...)
+		s.c.Disk.SetDenial(fault.Denial{CorruptInodes: []string{"log/" + s.listFiles(s.c, "log")[0]}})
+		s.c.Start()
+		s.Run(time.Second)
+		require.ErrorContains(s.t, s.c.ExitErr, "corrupt inode")
+		s.c.Disk.SetDenial(fault.Denial{})
+		s.startNodes(s.c)
+		s.waitForReader(s.c)
+		s.requireValues(write)
+	})
+}

@@ -2,14 +2,11 @@ package incident
 
 import (
 	"slices"
-	"strings"
 	"testing"
-	"time"
 
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
-	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
 // a applies the unconfirmed entry of its own registration, which the proven log lacks.
@@ -39,18 +36,5 @@ func TestWritesOfReplacedMembersAfterAnApprovalGetAReport(t *testing.T) {
 			return event.Loss != nil && slices.ContainsFunc(event.Loss.Keys, func(key []byte) bool { return string(key) == lost[0].Key })
 		})
 		knownbug.ExpectSymptom(s.t, 2107, !isListed, "no report lists the keys of the returned writes")
-	})
-}
-
-func TestCorruptInodeOfALogFile(t *testing.T) {
-	runScript(t, sim.Options{Configure: disableMarks}, func(s *scenario) {
-		write, names := s.writeKey(), s.listFiles(s.c, "log")
-		segment := names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "0") })]
-		s.c.Disk.SetDenial(fault.Denial{CorruptInodes: []string{"log/" + segment}})
-		s.Run(10 * time.Second)
-		knownbug.ExpectSymptom(s.t, 2409, len(s.getWriteSet()) < 3, "the node holds no role")
-		s.requireValues(write)
-		s.c.Disk.SetDenial(fault.Denial{})
-		s.waitUntilHealthy()
 	})
 }

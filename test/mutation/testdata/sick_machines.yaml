@@ -28,3 +28,9 @@
   replacement: 'make([]byte, wire.LargePacketSize/100)'
   package: meta/consensus
   test: TestLeaderThatLosesLargePacketsHandsOver
+- name: corrupt_inode_of_the_log_counts_as_deleted
+  file: node/load.go
+  text: 'vfs.NewRelocating(n.options.FS)'
+  replacement: 'vfs.FS(n.options.FS)'
+  package: testing/incident
+  test: TestCorruptInodeOfALogFile
