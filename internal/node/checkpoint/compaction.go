@@ -124,6 +124,7 @@ func (s *Scheduler) installCompaction() {
 	case s.installManifest(manifest):
 		s.compaction, s.merges.unfinished = nil, cmp.Or(result.GetUnfinishedMerge(), s.merges.unfinished)
 		s.merges.mustMergeAllRuns = false
+		s.noteMergedExpiries(manifest)
 		s.merges.garbage.freedSize += base.GetSize() - manifest.GetSize()
 	}
 }

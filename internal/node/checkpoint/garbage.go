@@ -37,6 +37,7 @@ type garbageState struct {
 	// hasManyDeletes is set if a flush since the last estimate had a quarter of deletes.
 	hasManyDeletes, isEstimating bool
 	checkAt, estimatedAt         time.Duration
+	removals                     removalState
 }
 
 // GetGarbageSize estimates the bytes that a full merge would free. A record may be both replaced and expired.
@@ -99,8 +100,9 @@ func (s *Scheduler) estimateDeleteCount(through model.Decree) (count int64) {
 
 // noteFlushedDeletes follows the install entry of a flush through the decree through.
 func (s *Scheduler) noteFlushedDeletes(through model.Decree) {
-	if s.estimateDeleteCount(through) > 0 {
-		s.merges.garbage.hasManyDeletes = true
+	if state := &s.merges.garbage; s.estimateDeleteCount(through) > 0 || state.removals.awaitsFlush {
+		state.hasManyDeletes = true
+		state.removals.awaitsFlush = state.removals.awaitsFlush && through < state.removals.scannedThrough
 	}
 }
 
@@ -134,6 +136,7 @@ func (s *Scheduler) Tick(now time.Duration) {
 	if s.getReplacedSize() > 0 && table.CountRuns(manifest) < 2 && s.hasUnflushedWrites() {
 		s.RequestFlush()
 	}
+	s.tickRemovals()
 	if !s.isEstimateDue(now) {
 		return
 	}
@@ -142,6 +145,7 @@ func (s *Scheduler) Tick(now time.Duration) {
 	s.env.Tables.EstimateGarbage(s.partition, manifest, func(estimate table.GarbageEstimate) {
 		state.manifest, state.estimate, state.size = manifest, estimate, estimate.ReplacedSize+freedSize
 		state.isEstimating, merges.mayBeDue = false, true
+		state.removals = removalState{scannedThrough: manifest.Position.Decree, endsAt: map[string]model.ClusterTime{}}
 		if !s.isStopped && s.getSpace() != mergequeue.SpaceSufficient {
 			s.replica.AnnounceOffers() // The followers get the estimate with the offers.
 		}

@@ -19,6 +19,24 @@ type GarbageEstimate struct {
 	ReplacedSize int64
 	// expiringElements holds the other samples that are elements with an expiry. A file's quantiles lack an expiry that a newer file gives them.
 	expiringElements []expiringBytes
+	// Owners maps the keys of collections to their samples that are live elements.
+	Owners map[string]SampledOwner
+}
+
+// SampledOwner is a collection, and the estimated size of its elements.
+type SampledOwner struct {
+	Incarnation model.Decree
+	Size        int64
+}
+
+func (e *GarbageEstimate) addElement(ownerKey []byte, owner *Version, size int64) {
+	if e.Owners == nil {
+		e.Owners = make(map[string]SampledOwner)
+	}
+	e.Owners[string(ownerKey)] = SampledOwner{model.GetIncarnation(owner.Type, owner.Value), e.Owners[string(ownerKey)].Size + size}
+	if owner.ExpiresAt != 0 {
+		e.expiringElements = append(e.expiringElements, expiringBytes{owner.ExpiresAt, size})
+	}
 }
 
 // GetExpiredSize returns the size of the elements whose collections have expired at now.
@@ -40,10 +58,10 @@ func (s *Store) EstimateGarbage(partition model.PartitionID, manifest *model.Man
 	for index := range manifest.Files {
 		file := &manifest.Files[index]
 		for ; offset < file.Size; offset += interval {
-			if isGarbage, ownerExpiry := s.inspectRecord(partition, manifest, file, offset*file.DataSize/file.Size); isGarbage {
+			if isGarbage, ownerKey, owner := s.inspectRecord(partition, manifest, file, offset*file.DataSize/file.Size); isGarbage {
 				estimate.ReplacedSize += interval
-			} else if ownerExpiry != 0 {
-				estimate.expiringElements = append(estimate.expiringElements, expiringBytes{ownerExpiry, interval})
+			} else if owner.Type.IsCollection() {
+				estimate.addElement(ownerKey, &owner, interval)
 			}
 		}
 		offset -= file.Size
@@ -52,8 +70,8 @@ func (s *Store) EstimateGarbage(partition model.PartitionID, manifest *model.Man
 }
 
 // inspectRecord reports whether the record at offset of file is a delete, has been replaced, or is an element of a collection that has.
-// For an element, it also returns the collection's expiry.
-func (s *Store) inspectRecord(partition model.PartitionID, manifest *model.Manifest, file *model.TableFile, offset int64) (isGarbage bool, ownerExpiry model.ClusterTime) {
+// For an element, it also returns the collection's key and header.
+func (s *Store) inspectRecord(partition model.PartitionID, manifest *model.Manifest, file *model.TableFile, offset int64) (isGarbage bool, ownerKey []byte, owner Version) {
 	var key []byte
 	err := s.useFile(partition, file, false, func(h *handle) (err error) {
 		key, err = h.findKey(offset)
@@ -65,14 +83,14 @@ func (s *Store) inspectRecord(partition model.PartitionID, manifest *model.Manif
 			isLive, isElement = holder == file && !newest.deleted, newest.valueType == model.TypeElement
 		})
 	}
-	var owner Version
 	if err == nil && isLive && isElement {
 		name, incarnation, _, _ := model.ParseElementKey(key)
 		owner, err = s.Lookup(partition, manifest, name)
+		ownerKey = name
 		isLive = model.GetIncarnation(owner.Type, owner.Value) == incarnation
 	}
 	// The merge that made a single run has kept its deletes, and another would too.
-	return err == nil && !isLive && (isElement || CountRuns(manifest) > 1), owner.ExpiresAt
+	return err == nil && !isLive && (isElement || CountRuns(manifest) > 1), ownerKey, owner
 }
 
 // findKey returns the key that is stored at offset, or after it in a block that is compressed.

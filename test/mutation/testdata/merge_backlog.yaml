@@ -22,3 +22,9 @@
   replacement: 'if true {'
   package: testing/incident
   test: TestDeletesOnDisksWithoutRoomForTheNewerRuns
+- name: removed_collections_are_flushed
+  file: node/checkpoint/removed_collections.go
+  text: 'removedSize += owners[key].Size'
+  replacement: 'removedSize += 0 * owners[key].Size'
+  package: testing/incident
+  test: TestRemovedCollectionFreesItsSpaceInAQuietPartition
