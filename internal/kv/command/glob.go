@@ -8,6 +8,8 @@ import "fmt"
 type Glob struct {
 	words        []globWord
 	elementCount int
+	// matchesEmptyKey is set for the empty pattern and for one star. In Valkey, several stars need a byte.
+	matchesEmptyKey bool
 }
 
 // MaxPatternSize is in bytes.
@@ -31,7 +33,7 @@ func CompileGlob(pattern []byte) (*Glob, error) {
 }
 
 func compileGlob(pattern []byte) *Glob {
-	g := &Glob{words: make([]globWord, 1)}
+	g := &Glob{words: make([]globWord, 1), matchesEmptyKey: len(pattern) == 0 || string(pattern) == "*"}
 	for rest := pattern; len(pattern) > 0; pattern = rest {
 		if pattern[0] == '*' {
 			g.words[len(g.words)-1].starred |= 1 << (g.elementCount % statesPerWord)
@@ -62,6 +64,9 @@ func (g *Glob) LimitKeyCount(count int) int {
 
 // MatchKey is not safe for concurrent use.
 func (g *Glob) MatchKey(key []byte) bool {
+	if len(key) == 0 {
+		return g.matchesEmptyKey
+	}
 	for index := range g.words {
 		g.words[index].active = 0
 	}
@@ -95,11 +100,13 @@ func matchClass(pattern []byte, value byte) (rest []byte, isMatch bool) {
 		pattern = pattern[1:]
 	}
 	for len(pattern) > 0 && pattern[0] != ']' {
-		var first byte
-		first, pattern = cutLiteral(pattern)
-		last := first
-		if len(pattern) >= 2 && pattern[0] == '-' && pattern[1] != ']' {
-			last, pattern = cutLiteral(pattern[1:])
+		var first, last byte
+		// As in Valkey, no escaped byte begins a range, and any byte ends one: also a bracket or a backslash.
+		if pattern[0] != '\\' && len(pattern) >= 3 && pattern[1] == '-' {
+			first, last, pattern = pattern[0], pattern[2], pattern[3:]
+		} else {
+			first, pattern = cutLiteral(pattern)
+			last = first
 		}
 		isMatch = isMatch || min(first, last) <= value && value <= max(first, last)
 	}
