@@ -63,14 +63,10 @@ func (m *Machine) addVerdicts(checks []*collectionCheck) {
 // addCheck takes the checksum of the collection's header at the end of the log.
 func (r *tableReads) addCheck(m *Machine, collection transaction.Collection, entries []model.Entry, logged *sortedElements, checksum uint64) {
 	check := &collectionCheck{
-		scope: m.getHistoryScope(), prefix: append([]byte{}, collection.Prefix...), valueType: collection.Type, logged: map[string]bool{}, expected: checksum,
+		scope: m.getHistoryScope(), prefix: append([]byte{}, collection.Prefix...), valueType: collection.Type, logged: logged.collectNames(), expected: checksum,
 	}
 	if logged != nil {
-		for name := range logged.deletes {
-			check.logged[name] = true
-		}
 		logged.puts.Scan(func(name string, newest location) bool {
-			check.logged[name] = true
 			check.expected -= model.HashElement(collection.Type, []byte(name), newest.getOperation(entries).Value)
 			return true
 		})

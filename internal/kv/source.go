@@ -10,6 +10,9 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
+// maxDiscardedCount bounds source.discardedCount.
+const maxDiscardedCount = model.MaxTransactionReadCount
+
 var errTimeNotAgreed = errors.New("too few wall clocks agree on the time for a relative expiry, or they have jumped")
 
 // source is the transaction.Source of one run: the state at the end of the log, from memory alone. What that lacks is noted in
@@ -29,7 +32,9 @@ type source struct {
 	relativeExpiry model.ClusterTime
 	// storedSize is the size of their values.
 	storedSize int
-	err        error
+	// discardedCount and discardedSize measure the elements that the run has visited for ranges that it has then missed.
+	discardedCount, discardedSize int
+	err                           error
 	// tableKey is a buffer.
 	tableKey []byte
 }
@@ -87,6 +92,10 @@ func (s *source) findElementVersion(collection transaction.Collection, name []by
 }
 
 func (s *source) ListElements(collection transaction.Collection, selected transaction.Range) []transaction.Element {
+	// A run that has missed does not count, and its empty results evade the limits on reads.
+	if s.discardedCount > maxDiscardedCount || s.discardedSize > model.MaxTransactionReadSize {
+		return nil
+	}
 	logged := s.index.sortElements(s.entries, collection)
 	if s.index.isBehind {
 		return nil
@@ -97,7 +106,12 @@ func (s *source) ListElements(collection transaction.Collection, selected transa
 	}
 	keys := getElementRange(collection.Prefix, &selected)
 	older := &elementList{prefix: keys.Lower[:len(collection.Prefix)], limit: selected.Limit, logged: logged}
+	s.reads.dropOutdatedPages(older)
 	if !s.reads.listElements(s.machine, keys, s.machine.narrowRange(collection.Prefix, keys), older) {
+		s.discardedCount += len(newer) + len(older.elements) + older.skippedCount + older.discardedCount
+		for _, element := range older.elements {
+			s.discardedSize += len(element.Name) + len(element.Value)
+		}
 		return nil
 	}
 	merged := transaction.MergeElements(newer, older.elements, &selected)

@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/kv/transaction"
@@ -34,6 +35,9 @@ type tableReads struct {
 	// collectionPages holds the first values of pages for each collection and direction.
 	collectionPages map[hintKey][]*elementPage
 
+	// omitted has, by prefix, the logged elements of each collection whose stored ones some page omits.
+	omitted map[string]*sortedElements
+
 	missedKeys  [][]byte
 	missedPages []*elementPage
 	checks      []*collectionCheck
@@ -46,21 +50,28 @@ type tableReads struct {
 
 // elementPage holds the first elements of a range.
 type elementPage struct {
-	selected          table.ElementRange
-	prefixSize, limit int
-	elements          []transaction.Element
-	skippedCount      int
+	selected     table.ElementRange
+	prefix       string
+	limit        int
+	elements     []transaction.Element
+	skippedCount int
 	// missedCount is the number of elements that the commands of one run have asked the range for.
 	missedCount int
 	// isLoaded is set once elements holds limit elements, or all with isWhole.
 	isLoaded, isWhole bool
+	// logged is that of the list that has missed the page. The load skips omittedNames, which is nil or has its names.
+	logged       *sortedElements
+	omittedNames map[string]bool
 }
 
-// startRun forgets the reads of another checkpoint.
+// startRun forgets the reads of another checkpoint, and the misses that were not loaded.
 func (r *tableReads) startRun(manifest *model.Manifest) {
 	if r.manifest != manifest {
 		r.manifest, r.versions, r.pages, r.collectionPages, r.nearby = manifest, nil, nil, nil, table.NearbyElements{}
-		r.omittedSizes = nil
+		r.omittedSizes, r.omitted = nil, nil
+	}
+	if len(r.missedPages) > 0 { // The next run would take such a page for one that it has already missed.
+		maps.DeleteFunc(r.pages, func(_ table.ElementRange, page *elementPage) bool { return !page.isLoaded })
 	}
 	r.missedKeys, r.missedPages, r.checks = nil, nil, nil
 }
@@ -126,6 +137,8 @@ type elementList struct {
 	elements []transaction.Element
 	// skippedCount counts the other records before the last of those.
 	skippedCount int
+	// discardedCount counts the elements of pages that have proved too short.
+	discardedCount int
 }
 
 // isCurrent reports whether the stored element name belongs in the list.
@@ -162,6 +175,7 @@ func (r *tableReads) listElements(m *Machine, keys, narrowed table.ElementRange,
 			return true
 		}
 		*list = initial
+		list.discardedCount += len(page.elements)
 	}
 	size, copier := 0, elementCopier{}
 	skippedCount, isCached := m.env.Tables.Store.VisitCachedElements(m.partition, r.manifest, narrowed, func(key, value []byte) bool {
@@ -174,7 +188,7 @@ func (r *tableReads) listElements(m *Machine, keys, narrowed table.ElementRange,
 		return true
 	}
 	if page == nil || page.isLoaded {
-		next := &elementPage{selected: narrowed, prefixSize: len(list.prefix)}
+		next := &elementPage{selected: narrowed, prefix: list.prefix, logged: list.logged}
 		if page != nil {
 			next.limit = pageGrowthFactor * page.limit
 		} else if passed := r.findPassedPage(narrowed, list.prefix); passed != nil {
@@ -191,16 +205,51 @@ func (r *tableReads) listElements(m *Machine, keys, narrowed table.ElementRange,
 
 // load reads what the last run has missed on a worker, and then calls done.
 func (r *tableReads) load(m *Machine, done func(error)) {
-	r.loadUpTo(m, maxSmallLoadSize, func(err error) {
+	r.tryLoad(m, maxSmallLoadSize, done, func() {
+		r.tryLoad(m, maxLoadedSize, done, func() {
+			r.reduceMissedPages()
+			r.loadUpTo(m, maxLoadedSize, done)
+		})
+	})
+}
+
+// tryLoad is loadUpTo, but calls onExcess instead of done if misses remain after maxSize bytes.
+func (r *tableReads) tryLoad(m *Machine, maxSize int, done func(error), onExcess func()) {
+	r.loadUpTo(m, maxSize, func(err error) {
 		switch {
 		case !errors.Is(err, transaction.ErrReadLimit):
 			done(err)
 		case r.manifest != m.log.GetReadManifest(): // Its files may be gone. The next run misses again.
 			done(nil)
 		default:
-			r.loadUpTo(m, maxLoadedSize, done)
+			onExcess()
 		}
 	})
+}
+
+// reduceMissedPages makes each missed page take only what its commands need: no further element, and none that the log replaces.
+func (r *tableReads) reduceMissedPages() {
+	names := map[*sortedElements]map[string]bool{}
+	for _, page := range r.missedPages {
+		if page.limit = page.missedCount; page.logged == nil {
+			continue
+		}
+		if names[page.logged] == nil {
+			names[page.logged] = page.logged.collectNames()
+		}
+		if r.omitted == nil {
+			r.omitted = make(map[string]*sortedElements)
+		}
+		page.omittedNames, r.omitted[page.prefix] = names[page.logged], page.logged
+	}
+}
+
+// dropOutdatedPages forgets all pages if some omit elements for the sake of another index of the log than that of list. One index only grows.
+func (r *tableReads) dropOutdatedPages(list *elementList) {
+	if logged, hasOmissions := r.omitted[list.prefix]; hasOmissions && logged != list.logged {
+		r.pages, r.collectionPages = nil, nil
+		delete(r.omitted, list.prefix)
+	}
 }
 
 // loadUpTo fails with transaction.ErrReadLimit if misses remain after maxSize bytes.
@@ -247,20 +296,25 @@ func (r *tableReads) loadUpTo(m *Machine, maxSize int, done func(error)) {
 
 // load fails with transaction.ErrReadLimit if the page exceeds maxSize bytes before its last element.
 func (p *elementPage) load(store *table.Store, partition model.PartitionID, manifest *model.Manifest, maxSize int) (size int, err error) {
-	isTooLarge := false
+	isTooLarge, omittedCount := false, 0
 	var copier elementCopier
 	p.elements, p.isWhole = nil, true
 	p.skippedCount, err = store.VisitElements(partition, manifest, p.selected, func(key, value []byte) bool {
+		name := key[len(p.prefix):]
+		if p.omittedNames[string(name)] {
+			omittedCount++
+			return true
+		}
 		if isTooLarge = size > maxSize; isTooLarge {
 			return false
 		}
-		p.elements, size = copier.appendElement(p.elements, key[p.prefixSize:], value, p.limit), size+len(key)-p.prefixSize+len(value)+recordOverhead
+		p.elements, size = copier.appendElement(p.elements, name, value, p.limit), size+len(name)+len(value)+recordOverhead
 		p.isWhole = len(p.elements) < p.limit
 		return p.isWhole
 	})
 	if err == nil && isTooLarge {
 		p.elements, err = nil, transaction.ErrReadLimit
 	}
-	p.isLoaded = err == nil
+	p.skippedCount, p.isLoaded = p.skippedCount+omittedCount, err == nil
 	return size, err
 }

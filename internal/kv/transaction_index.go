@@ -52,6 +52,21 @@ type sortedElements struct {
 	deletes map[string]location
 }
 
+// collectNames returns a copy of the names, which a worker may read. The receiver may be nil.
+func (s *sortedElements) collectNames() map[string]bool {
+	names := map[string]bool{}
+	if s != nil {
+		for name := range s.deletes {
+			names[name] = true
+		}
+		s.puts.Scan(func(name string, _ location) bool {
+			names[name] = true
+			return true
+		})
+	}
+	return names
+}
+
 func (x *transactionIndex) reset() { *x = transactionIndex{previousKeyCount: len(x.keys)} }
 
 // extend starts a run, and adds the entries from end on. The results of findKey are invalid afterwards.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/kv/transaction"
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -31,13 +32,44 @@ func listCircularly(key *transaction.Key, start uint64, count int64) (members []
 	return members
 }
 
+// A sample of a hash grows by sampleStepSize fields, and ends once it has the required ones and exceeds maxSampleBytes.
+const sampleStepSize, maxSampleBytes = 8, 1 << 20
+
+// sampleFields is listCircularly for at least requiredCount fields, and for minSampleSize unless their values are large.
+func sampleFields(key *transaction.Key, start uint64, requiredCount int64) []transaction.Element {
+	fields, size := listCircularly(key, start, max(requiredCount, sampleStepSize)), 0
+	for measuredCount := 0; measuredCount < len(fields); {
+		for _, field := range fields[measuredCount:] {
+			size += len(field.Value)
+		}
+		measuredCount = len(fields)
+		limit := min(int(min(minSampleSize, key.GetLength()))-len(fields), sampleStepSize)
+		if limit <= 0 || size > maxSampleBytes {
+			break
+		}
+		successor := append(slices.Clone(fields[len(fields)-1].Name), 0)
+		further := key.ListElements(transaction.Range{Start: successor, End: encodeHash(hashCount), Limit: limit})
+		if len(further) == 0 {
+			further = listMembers(key, 0, start, limit)
+		}
+		fields = append(fields, further...)
+	}
+	return fields
+}
+
 // sampleMembers returns up to count different members or, for a negative count, that many with repetitions.
 func (c *call) sampleMembers(key *transaction.Key, count int64) []transaction.Element {
 	random, start := c.getRandom(), uint64(0)
-	if key.GetLength() > minSampleSize {
+	isHash := key.GetType() == model.TypeHash
+	if key.GetLength() > minSampleSize || isHash && key.GetLength() > sampleStepSize {
 		start = random.Uint64N(hashCount)
 	}
-	members := listCircularly(key, start, max(count, -count, minSampleSize))
+	var members []transaction.Element
+	if isHash {
+		members = sampleFields(key, start, max(count, -count))
+	} else {
+		members = listCircularly(key, start, max(count, -count, minSampleSize))
+	}
 	if len(members) == 0 {
 		return nil
 	}

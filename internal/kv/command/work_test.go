@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/kv/transaction"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 func TestCostlyCommandsCountTowardTheLimits(t *testing.T) {
@@ -41,5 +40,6 @@ func TestRandomFieldOfLargeValues(t *testing.T) {
 	for index := range 40 {
 		s.runCommand("HSET hash f%d %s", index, strings.Repeat("v", 600_000))
 	}
-	knownbug.ExpectSymptom(t, 3004, s.tryCommands("HRANDFIELD hash") != nil, "the sample of 32 values exceeds the limit on reads")
+	require.Len(t, s.runCommand("HRANDFIELD hash"), 1)
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(s.runCommand("HRANDFIELD hash 12")))), 12)
 }

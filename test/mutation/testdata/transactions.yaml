@@ -113,8 +113,8 @@
   package: testing/incident
   test: TestApprovedBlockLeavesNoSilentHole
 - name: check_counts_logged_deletes
-  file: kv/completeness.go
-  text: 'for name := range logged.deletes {'
+  file: kv/transaction_index.go
+  text: 'for name := range s.deletes {'
   replacement: 'for name := range map[string]bool{} {'
   package: testing/incident
   test: TestLostTransactionLeavesNoSilentHole
