@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// feedResponseTimeout ends a connection. A node answers each poll within 100 ms, but the response may have 4 MiB.
+	// feedResponseTimeout ends a connection. A node answers each poll within 100 ms, or 4 s with thousands of consumers, but the response may have 4 MiB.
 	feedResponseTimeout = 20 * time.Second
 	feedRedialInterval  = 250 * time.Millisecond
 	// feedWarningDelay is how long a node is unreachable before the warning.

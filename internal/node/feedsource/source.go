@@ -18,7 +18,10 @@ import (
 const (
 	// readInterval separates the reads for one connection, unless the last one has filled its response.
 	readInterval = 10 * time.Millisecond
-	// pollTimeout is the time after which a poll gets an empty response.
+	// With many consumers, each connection and each subscription add to that interval: about ten times what their reads take of the event
+	// loop. maxReadInterval stays below the time for which a consumer waits for a holder.
+	sessionDelay, subscriptionDelay, maxReadInterval = 50 * time.Microsecond, 2 * time.Microsecond, 4 * time.Second
+	// pollTimeout is the time after which the next read of a poll sends an empty response.
 	pollTimeout = 100 * time.Millisecond
 	// A response ends with the entry that reaches maxResponseSize. resultSize approximates a result without its entries.
 	maxResponseSize = 512 << 10
@@ -54,6 +57,8 @@ type Source struct {
 	host      Host
 	node      *model.NodeID
 	sessions  map[uint64]*session
+	// subscriptionCount is the sum over sessions.
+	subscriptionCount int
 }
 
 // New returns a Source without consumers. node may change until the node has registered.
@@ -75,7 +80,9 @@ func (s *Source) HandleRequest(connection uint64, request *wire.FeedRequest, par
 			})
 			return
 		}
+		s.subscriptionCount -= len(current.subscriptions)
 		current.putSubscription(subscription)
+		s.subscriptionCount += len(current.subscriptions)
 	}
 	if now := s.host.Now(); current.timesOutAt == 0 {
 		current.timesOutAt = now + pollTimeout
@@ -84,7 +91,18 @@ func (s *Source) HandleRequest(connection uint64, request *wire.FeedRequest, par
 }
 
 // CloseSession forgets the subscriptions of connection.
-func (s *Source) CloseSession(connection uint64) { delete(s.sessions, connection) }
+func (s *Source) CloseSession(connection uint64) {
+	if current := s.sessions[connection]; current != nil {
+		s.subscriptionCount -= len(current.subscriptions)
+		delete(s.sessions, connection)
+	}
+}
+
+// getReadInterval bounds the share of the event loop that consumers take once they have caught up.
+func (s *Source) getReadInterval() time.Duration {
+	interval := time.Duration(len(s.sessions))*sessionDelay + time.Duration(s.subscriptionCount)*subscriptionDelay
+	return min(max(interval, readInterval), maxReadInterval)
+}
 
 func (s *session) putSubscription(subscription wire.FeedSubscription) {
 	if subscription.Shortage != nil {
@@ -110,11 +128,11 @@ func (s *Source) continuePoll(current *session) {
 	}
 	now := s.host.Now()
 	results, isFull := s.readSubscriptions(current)
-	if current.readAt = now + readInterval; isFull {
+	if current.readAt = now + s.getReadInterval(); isFull {
 		current.readAt = now
 	}
 	if len(results) == 0 && now < current.timesOutAt {
-		s.host.RunAfter(readInterval, func() { s.continuePoll(current) })
+		s.host.RunAfter(s.getReadInterval(), func() { s.continuePoll(current) })
 		return
 	}
 	current.timesOutAt = 0
@@ -136,6 +154,7 @@ func (s *Source) readSubscriptions(current *session) (results []wire.FeedResult,
 	for index := range results {
 		if results[index].Shortage != nil {
 			current.removeSubscription(results[index].Partition)
+			s.subscriptionCount--
 		}
 	}
 	return results, remainingSize <= 0
