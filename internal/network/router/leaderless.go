@@ -27,9 +27,12 @@ var errLeaderless = errors.New("no server takes the request, and the metadata se
 
 // watchLeader ends, for as long as the metadata service has no leader, the calls that only a new route could complete.
 func (s *subscription) watchLeader() {
-	for delay := maxElectionDuration; sleep.ForDuration(s.router.ctx, delay) == nil; {
+	for delay := leaderlessTimeout; sleep.ForDuration(s.router.ctx, delay) == nil; {
 		s.router.mutex.Lock()
-		if delay = maxElectionDuration - time.Since(s.leaderSeenAt); delay <= 0 {
+		if delay = leaderlessTimeout - time.Since(s.leaderSeenAt); delay <= 0 {
+			s.router.probeSilentNodes(clock.Now())
+		}
+		if time.Since(s.leaderSeenAt) >= maxElectionDuration {
 			s.router.failUndeliverableCalls(clock.Now())
 		}
 		s.router.unlockAndNotify()
@@ -37,11 +40,21 @@ func (s *subscription) watchLeader() {
 	}
 }
 
-// recordRedirect takes the last message of a stream, which may be nil.
+// probeSilentNodes tells a slow node from a dead one: the former answers an empty batch at once.
+func (r *Router) probeSilentNodes(now time.Duration) {
+	for _, link := range r.links {
+		if connection := link.connection; connection != nil && connection.responseDue != 0 && now >= connection.responseDue && !connection.awaitsReading {
+			connection.isProbeDue = true
+			link.startFlush()
+		}
+	}
+}
+
+// recordRedirect follows each redirect.
 func (s *subscription) recordRedirect(redirect *wire.Redirect) {
 	s.router.mutex.Lock()
 	defer s.router.mutex.Unlock()
-	if redirect != nil && redirect.Leader != "" {
+	if redirect.Leader != "" {
 		s.leaderSeenAt = time.Now()
 	}
 }

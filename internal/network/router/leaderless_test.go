@@ -18,7 +18,7 @@ func TestUndeliverableRequestIsUnavailableWithoutALeader(t *testing.T) {
 	for name, loseServer := range map[string]func(*routertest.Cluster){
 		"no route":       func(cluster *routertest.Cluster) { cluster.SetRoute(0, wire.RouteReconfiguring, 0) },
 		"stopped node":   func(cluster *routertest.Cluster) { cluster.Nodes[0].Stop() },
-		"silent node":    func(cluster *routertest.Cluster) { cluster.Nodes[0].IgnoreRequests() },
+		"silent node":    func(cluster *routertest.Cluster) { cluster.Nodes[0].Freeze() },
 		"restarted node": func(cluster *routertest.Cluster) { cluster.Nodes[0].Intercept(refuse) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -39,7 +39,7 @@ func TestUndeliverableRequestIsUnavailableWithoutALeader(t *testing.T) {
 
 func TestSentWriteIsNeverUnavailableWithoutALeader(t *testing.T) {
 	cluster, router := startRouter(t)
-	cluster.Nodes[0].IgnoreRequests()
+	cluster.Nodes[0].Freeze()
 	outcome := submitRequest(t, router, newSet(cluster.FindKey(0)))
 	cluster.Nodes[0].WaitForRequests(1)
 	cluster.SetLeader("")

@@ -77,6 +77,8 @@ type connection struct {
 	responseDue time.Duration
 	// awaitsReading is true from an empty batch until the next response. Writes wait meanwhile.
 	awaitsReading bool
+	// isProbeDue makes the next batch an empty one.
+	isProbeDue bool
 	// writing is true during a write, whose result tells whether its batch can have reached the node.
 	writing bool
 	// err is not nil once the receiving goroutine has ended.
@@ -142,7 +144,11 @@ func (l *nodeLink) getSendableCount() int {
 	return l.window.getRoom(l.getWindowUsage(), maxBatchRequests)
 }
 
-func (l *nodeLink) hasBatch() bool { return l.getSendableCount() > 0 || l.refusals.isDue }
+func (l *nodeLink) hasBatch() bool {
+	return l.getSendableCount() > 0 || l.refusals.isDue || l.isProbeDue()
+}
+
+func (l *nodeLink) isProbeDue() bool { return l.connection != nil && l.connection.isProbeDue }
 
 func (l *nodeLink) startFlush() {
 	if !l.flushing && l.hasBatch() {
@@ -178,7 +184,7 @@ func (l *nodeLink) flushQueue() {
 
 // isInBurst reports whether the next batch waits for further calls. It requires hasBatch.
 func (l *nodeLink) isInBurst() bool {
-	return !l.refusals.isDue && l.queue.head.call.isWrite() &&
+	return !l.refusals.isDue && !l.isProbeDue() && l.queue.head.call.isWrite() &&
 		l.router.lastSubmitTime < l.router.burstEndsAt && l.callCount-l.getInFlightCount() < minWindowSize
 }
 
@@ -271,7 +277,10 @@ func (r *Router) startAttempt(call *Call, connection *connection, now time.Durat
 
 // prepareBatch fills the batch that is about to be sent. An empty one asks for the node's clock.
 func (l *nodeLink) prepareBatch(connection *connection, batch *wire.RequestBatch, now time.Duration) {
-	l.fillBatch(connection, batch, now)
+	if !connection.isProbeDue {
+		l.fillBatch(connection, batch, now)
+	}
+	connection.isProbeDue = false
 	batch.Refusals = l.refusals.takeIfDue()
 	connection.responseDue = cmp.Or(connection.responseDue, now+stallTimeout+connection.getTransferTime())
 	connection.awaitsReading = connection.awaitsReading || len(batch.Requests) == 0

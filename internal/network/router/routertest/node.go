@@ -27,6 +27,7 @@ type Node struct {
 	RequestCount atomic.Int64
 	// RefusalCount sums the reported refusals.
 	RefusalCount atomic.Int64
+	isFrozen     atomic.Bool
 	interceptor  atomic.Pointer[Interceptor]
 }
 
@@ -42,6 +43,14 @@ func (n *Node) Intercept(interceptor Interceptor) { n.interceptor.Store(&interce
 
 // IgnoreRequests makes the node receive requests and never answer them.
 func (n *Node) IgnoreRequests() { n.Intercept(func(*wire.Request) *wire.Response { return nil }) }
+
+// Freeze is IgnoreRequests for empty batches too, once the node has received a request. A write can still get its first attempt.
+func (n *Node) Freeze() {
+	n.Intercept(func(*wire.Request) *wire.Response {
+		n.isFrozen.Store(true)
+		return nil
+	})
+}
 
 // WaitForRequests waits until the node has received count requests in all.
 func (n *Node) WaitForRequests(count int64) {
@@ -69,7 +78,7 @@ func (n *Node) serveClient(conn *transport.Conn) {
 				batch.Responses = append(batch.Responses, *response)
 			}
 		}
-		if len(batch.Responses) > 0 || len(requests) == 0 {
+		if len(batch.Responses) > 0 || len(requests) == 0 && !n.isFrozen.Load() {
 			batch.Time = int64(clock.Now())
 			conn.Send(&batch)
 		}
