@@ -9,8 +9,8 @@
 | A key lookup beyond 8 contradictions could call a lost write safe | Fixed |
 | `CLUSTER INFO` always said that every slot is served | Fixed |
 | `TTL` can exceed the time that was set | Unchanged, because it is true: the key lives that long while a clock is wrong (row 384) |
-| A partition counts as healthy while a split refuses its writes | Open, as row 3603. Only an idle one does, until its next write. The split has a critical alarm, and `diagnose` exits with 3. No fix was tried |
-| A cluster client's `SCAN` returns each key once for each node | Open, as row 3604. A connection does not tell reliably whether its library visits the other nodes, and a wrong guess would omit keys. No fix was tried |
+| A partition counts as healthy while a split refuses its writes | Fixed later, as [row 3603](row-3603-split-partition-called-healthy.md) |
+| A cluster client's `SCAN` returns each key once for each node | Open, as [row 3604](row-3604-cluster-scan-repeats-keys.md). No node can tell whether a library visits the others |
 
 **Cause.** A record keeps 8 contradictions. A ninth waits for their approval, and then replaces the oldest, whose bound is gone if the history has lost its report too. `CLUSTER INFO` was a constant.
 
@@ -18,6 +18,6 @@
 their bound is open. `CLUSTER INFO` counts the slots without a server, and has the state `fail` once no partition serves.
 
 **Tests.** `TestFullRecordBoundsNoContradictionThatItMayHaveDropped`, `TestReportOfAFullRecordMayOmitLosses`, `TestReportThatMayOmitLossesCallsNoReceiptSafe` and `TestClusterInfoCountsTheSlotsWithoutAServer`.
-`TestPartitionThatASplitKeepsFromWritingIsNotHealthy` and `TestScanOfAClusterClientHasOnlyTheKeysOfTheNode` show the open two.
+`TestPartitionThatASplitKeepsFromWritingIsNotHealthy` and `TestScanOfAClusterClientHasOnlyTheKeysOfTheNode` cover the last two.
 
 **Cost.** After 8 contradictions and a forced rebuild, every receipt of that partition counts as at risk, and a replay refuses its items. ioredis does not finish connecting while no partition serves.

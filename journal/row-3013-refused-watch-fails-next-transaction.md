@@ -1,7 +1,13 @@
-# Row 3013: a refused `WATCH` discards the next transaction of a pooled connection (open)
+# Row 3013: a refused `WATCH` discarded the next transaction of a pooled connection
 
-Found by an independent test with redis-py.
+Found by an independent test with redis-py. go-redis 9.24 has the same behaviour, by reading.
 
-**Cause.** The node cannot tell whether the client has read the refusal, so it discards the next transaction. redis-py sends no `UNWATCH` before it reuses the connection. No fix was tried.
+**Symptom.** After a `WATCH` that got `CROSSSLOT`, an unrelated transaction on that connection got `EXECABORT`.
 
-**Test.** `TestTransactionAfterARefusedWatchThatTheClientHasRead`, as an expected failure.
+**Cause.** The node discards the transaction after a refused `WATCH`, since the client may have sent it before it read the refusal. These two libraries do read it, and reuse the connection without `UNWATCH`.
+
+**Fix.** A refused `WATCH` leaves no trace on a connection that has named one of them, unless further input has already arrived. ioredis and node-redis can send a transaction at any time behind a `WATCH`, so the rule stays for all others.
+
+**Tests.** `TestTransactionAfterARefusedWatchThatTheClientHasRead` and `TestRefusedWatchDiscardsTheTransactionThatWasSentWithIt`. The test's script passes.
+
+**Cost.** With those libraries, an application that ignores the error of its `WATCH` runs its transaction unwatched, as in Valkey.

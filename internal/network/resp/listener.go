@@ -30,8 +30,26 @@ type clientSocket struct {
 	tls *tlsInput
 }
 
+const (
+	// receiveBufferSize is what a pipeline of 640 kB/s consumes before its input counts as late. The kernel doubles it.
+	receiveBufferSize = 128 << 10
+	// maxLimitedRoundTrip is the round trip up to which that buffer carries about 1 Gbit/s.
+	maxLimitedRoundTrip = 2 * time.Millisecond
+)
+
+// limitReceiveBuffer keeps the fast part of a pipeline from growing the buffer, in which the input of a slower part would then wait
+// until it is late. It leaves a distant client the buffer that its bandwidth needs.
+func limitReceiveBuffer(conn syscall.Conn, raw syscall.RawConn) {
+	if info, err := readTCPInfo(conn); err == nil && time.Duration(info.Min_rtt)*time.Microsecond <= maxLimitedRoundTrip {
+		_ = raw.Control(func(descriptor uintptr) { // After a failure, the buffer only grows as before.
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBufferSize)
+		})
+	}
+}
+
 func newClientSocket(server *Server, conn *transport.QuotaConn, period *period) *clientSocket {
 	raw, _ := conn.SyscallConn() // Only a nil connection fails.
+	limitReceiveBuffer(conn, raw)
 	return &clientSocket{QuotaConn: conn, period: period, server: server, raw: raw}
 }
 

@@ -13,6 +13,8 @@ import (
 const (
 	// maxPipelineLength bounds the unanswered commands of a connection, and also its pending operations.
 	maxPipelineLength = 1024
+	// maxUnansweredBytes keeps large values from delaying the small commands behind them until those count as late.
+	maxUnansweredBytes = 8 << 20
 	// writeSize is the amount of output that must reach the socket within limits.clientTimeout.
 	writeSize = 256 << 10
 	// Less than lingerSize of replies waits up to lingerTime for those of the commands that arrived with theirs.
@@ -125,10 +127,15 @@ func (p *pipeline) submitCorkedRequests() {
 func (p *pipeline) waitForCapacity() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.waitUntil(func() bool {
-		return p.commandCount < maxPipelineLength && (!p.memory.isFull() || p.memory.heldBytes.Load() == int64(p.transactionBytes))
-	})
+	p.waitUntil(p.hasCapacity)
 	return !p.broken
+}
+
+// hasCapacity requires the mutex.
+func (p *pipeline) hasCapacity() bool {
+	unansweredBytes := p.memory.heldBytes.Load() - int64(p.transactionBytes+len(p.output))
+	return p.commandCount < maxPipelineLength && (p.head == nil || unansweredBytes < maxUnansweredBytes) &&
+		(!p.memory.isFull() || p.memory.heldBytes.Load() == int64(p.transactionBytes))
 }
 
 func (p *pipeline) holdTransactionBytes(byteCount int) {

@@ -1,21 +1,20 @@
 package resp
 
-import (
-	"strings"
-	"testing"
-
-	"github.com/stretchr/testify/require"
-
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
-)
+import "testing"
 
 func TestTransactionAfterARefusedWatchThatTheClientHasRead(t *testing.T) {
+	f := startFixture(t)
+	for library, expected := range map[string]string{"redis-py": `\*1`, "go-redis(,go1.26)": `\*1`, "ioredis": "-EXECABORT .*"} {
+		client := f.dialServer()
+		client.sendInput("CLIENT SETINFO LIB-NAME %s\nWATCH\n", library)
+		client.requireLines(`\+OK`, "-ERR .*")
+		client.sendInput("MULTI\nPING\nEXEC\n")
+		client.requireLines(`\+OK`, queued, expected)
+	}
+}
+
+func TestRefusedWatchDiscardsTheTransactionThatWasSentWithIt(t *testing.T) {
 	client := startFixture(t).dialServer()
-	client.sendInput("WATCH\n")
-	client.requireLines("-ERR .*")
-	client.sendInput("MULTI\nPING\nEXEC\n")
-	client.requireLines(`\+OK`, queued)
-	reply, err := client.reader.ReadString('\n')
-	require.NoError(t, err)
-	knownbug.ExpectSymptom(t, 3013, strings.HasPrefix(reply, "-EXECABORT"), "the next, unrelated transaction is discarded")
+	client.sendInput("CLIENT SETINFO LIB-NAME redis-py\nWATCH\nMULTI\nPING\nEXEC\n")
+	client.requireLines(`\+OK`, "-ERR .*", `\+OK`, queued, "-EXECABORT .*")
 }

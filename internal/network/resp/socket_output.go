@@ -3,6 +3,7 @@ package resp
 import (
 	"cmp"
 	"errors"
+	"os"
 	"sync"
 	"time"
 
@@ -45,11 +46,35 @@ func (s *clientSocket) isOutputSent() bool {
 	return len(s.output.unsent) == 0 && s.output.err == nil
 }
 
-// drainOutput waits until isOutputSent, for at most limits.clientTimeout.
-func (s *clientSocket) drainOutput() (err error) {
+// drainOutput waits until isOutputSent, for as long as the client accepts writeSize in each limits.clientTimeout. The kernel
+// calls a full socket writable only once a third of its buffer is free, which can be several times as much.
+func (s *clientSocket) drainOutput() error {
 	if s.isOutputSent() {
 		return nil
 	}
+	return repeatWhileAdvancing(s.sendQueuedOutput, func() uint64 {
+		if info, err := readTCPInfo(s); err == nil {
+			return info.Bytes_acked
+		}
+		return 0
+	})
+}
+
+// repeatWhileAdvancing calls send again after each timeout during which readAcceptedBytes has grown by writeSize.
+func repeatWhileAdvancing(send func() error, readAcceptedBytes func() uint64) error {
+	for acceptedBytes := readAcceptedBytes(); ; {
+		err, expectedBytes := send(), acceptedBytes+writeSize
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+		if acceptedBytes = readAcceptedBytes(); acceptedBytes < expectedBytes {
+			return err
+		}
+	}
+}
+
+// sendQueuedOutput waits until isOutputSent, for at most limits.clientTimeout.
+func (s *clientSocket) sendQueuedOutput() (err error) {
 	_ = s.SetWriteDeadline(time.Now().Add(s.server.limits.clientTimeout))
 	waitErr := s.raw.Write(func(descriptor uintptr) bool {
 		output := &s.output

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/tidwall/redcon"
 
@@ -199,7 +200,12 @@ func handleWatch(c *connection, keys [][]byte) ([]byte, error) {
 	return redcon.AppendOK(nil), nil
 }
 
-func noteRefusedWatch(c *connection, _ [][]byte) { c.transaction.hasRefusedWatch = true }
+// noteRefusedWatch spares the libraries that await the reply to WATCH, and then return the connection to their pool without UNWATCH.
+func noteRefusedWatch(c *connection, _ [][]byte) {
+	readsRefusal := (c.isRedisPy() || strings.HasPrefix(c.labels.libraryName, "go-redis")) &&
+		c.parser.reader.Buffered() == 0 && c.client.countUnreadBytes() == 0 && c.client.input.byteCount.Load() == 0
+	c.transaction.hasRefusedWatch = c.transaction.hasRefusedWatch || !readsRefusal
+}
 
 func handleUnwatch(c *connection, _ [][]byte) ([]byte, error) {
 	c.endTransaction()

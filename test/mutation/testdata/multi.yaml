@@ -6,8 +6,8 @@
   test: TestTransactionWithARefusedPartAppliesNothing
 - name: refused_watch_aborts_its_transaction
   file: network/resp/transaction.go
-  text: 'c.transaction.hasRefusedWatch = true'
-  replacement: ''
+  text: 'c.transaction.hasRefusedWatch || !readsRefusal'
+  replacement: 'readsRefusal && false'
   package: network/resp
   test: TestTransactionWithARefusedPartAppliesNothing
 - name: transaction_awaits_each_of_its_keys

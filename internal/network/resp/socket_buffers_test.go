@@ -1,0 +1,46 @@
+package resp
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestReaderThatAdvancesOutlastsTheTimeout(t *testing.T) {
+	var acceptedBytes uint64
+	progress := []uint64{writeSize, 3 * writeSize, writeSize - 1, writeSize}
+	err := repeatWhileAdvancing(func() error {
+		acceptedBytes, progress = acceptedBytes+progress[0], progress[1:]
+		return os.ErrDeadlineExceeded
+	}, func() uint64 { return acceptedBytes })
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	require.Len(t, progress, 1, "the first period with less than writeSize is the last")
+}
+
+// The kernel grows no buffer whose size has been set.
+func TestReceiveBufferOfANearbyClientIsFixed(t *testing.T) {
+	_, socket := startFixture(t).connectSocket()
+	info, err := readTCPInfo(socket)
+	require.NoError(t, err)
+	if info.Min_rtt > uint32(maxLimitedRoundTrip.Microseconds()) {
+		t.Skipf("the handshake took %d µs", info.Min_rtt)
+	}
+	require.NoError(t, socket.raw.Control(func(descriptor uintptr) {
+		size, err := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF)
+		require.NoError(t, err)
+		require.Equal(t, 2*receiveBufferSize, size)
+	}))
+}
+
+func TestPipelineStopsReadingAtItsLimitOfUnansweredBytes(t *testing.T) {
+	f := startFixture(t)
+	_, socket := f.connectSocket()
+	p := newPipeline(f.server, socket, socket)
+	p.memory.addBytes(maxUnansweredBytes)
+	defer p.memory.addBytes(-maxUnansweredBytes)
+	require.True(t, p.hasCapacity(), "only replies that the client has yet to read")
+	p.appendCommand(&command{})
+	require.False(t, p.hasCapacity())
+}
