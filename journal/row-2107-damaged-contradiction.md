@@ -10,5 +10,4 @@ before the record had the contradiction, the next run raised only an alarm, and 
 
 **Cost.** None.
 
-**Open.** Writes that replaced members acknowledge after the approval of a forced rebuild match that open report, and raise a lasting alarm when they return. No report lists their keys. A second stop
-was not built: no clock tells them from the writes that the operator has approved, which must cause none. `TestWritesOfReplacedMembersAfterAnApprovalGetAReport` marks it.
+The rest of this row is in [the report of returned writes](row-2107-returned-writes.md).

@@ -208,7 +208,7 @@ type Event struct {
 	Epoch  model.Epoch  `json:"epoch"`
 	Ballot model.Ballot `json:"ballot"`
 	Time   time.Time    `json:"time"`
-	// Kind is "open", "drop", "add", "seal", "reader" or "approval".
+	// Kind is "open", "drop", "add", "seal", "reader", "approval" or "return".
 	Kind     string   `json:"kind"`
 	Reason   string   `json:"reason"`
 	Dropped  []string `json:"dropped"`

@@ -22,6 +22,9 @@ type Contradiction struct {
 	Approved bool
 	// IsFromMarks is set for a refuted DiskProof. Node is one of its witnesses, no copy need hold the entries, and Last is only a bound.
 	IsFromMarks bool
+	// IsCovered is set if the approval after a forced rebuild has given up the entries, although they may be later than its report. They
+	// stop nothing, and are added to that report. It needs ReturnedWritesVersion.
+	IsCovered bool
 }
 
 // IsImage reports whether no copy holds the entries: a metadata rebuild has relied on an image of Node, which may have hidden
@@ -53,6 +56,9 @@ func (r *Record) IsStopped() bool {
 // HasContradiction reports whether found would add nothing to the record's loss report, and has no committed entry
 // outside an approved one.
 func (r *Record) HasContradiction(found *Contradiction) bool {
+	if found.IsCovered {
+		return slices.Contains(r.ReturnedEnds, found.Last)
+	}
 	return slices.ContainsFunc(r.Contradictions, func(known Contradiction) bool {
 		if known.IsFromMarks && !known.Approved && !found.IsFromMarks {
 			return false // found adds keys and committed decrees.

@@ -114,6 +114,8 @@ type Record struct {
 	StagedKeySets *PagedKeySets
 	// MissedSeals has at most one element for each copy outside the write set. It needs MissedSealVersion.
 	MissedSeals []MissedSeal
+	// ReturnedEnds has Last of the newest contradictions with IsCovered, which the history has stored. It needs ReturnedWritesVersion.
+	ReturnedEnds []Position
 }
 
 // FindCopy returns node's element of Copies, or nil.

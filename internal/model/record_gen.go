@@ -197,8 +197,8 @@ func (z *LeaseHolder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 29
-	o = append(o, 0xdc, 0x0, 0x1d)
+	// array header, size 30
+	o = append(o, 0xdc, 0x0, 0x1e)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o, err = z.Revision.MarshalMsg(o)
@@ -339,6 +339,14 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.MissedSeals[za0012].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "MissedSeals", za0012)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReturnedEnds)))
+	for za0013 := range z.ReturnedEnds {
+		o, err = z.ReturnedEnds[za0013].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ReturnedEnds", za0013)
 			return
 		}
 	}
@@ -867,6 +875,27 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0026 uint32
+		zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReturnedEnds")
+			return
+		}
+		if cap(z.ReturnedEnds) >= int(zb0026) {
+			z.ReturnedEnds = (z.ReturnedEnds)[:zb0026]
+		} else {
+			z.ReturnedEnds = make([]Position, zb0026)
+		}
+		for za0013 := range z.ReturnedEnds {
+			bts, err = z.ReturnedEnds[za0013].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReturnedEnds", za0013)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -940,6 +969,10 @@ func (z *Record) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0012 := range z.MissedSeals {
 		s += z.MissedSeals[za0012].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0013 := range z.ReturnedEnds {
+		s += z.ReturnedEnds[za0013].Msgsize()
 	}
 	return
 }

@@ -53,6 +53,8 @@ const (
 	TableVerificationVersion ClusterVersion = 4
 	// SourceBallotsVersion permits RestoreSource.Ballots, and with it Lineage.SourceBallots.
 	SourceBallotsVersion ClusterVersion = 5
+	// ReturnedWritesVersion permits Contradiction.IsCovered, and with it Record.ReturnedEnds and the metadata's event of a return.
+	ReturnedWritesVersion ClusterVersion = 5
 	// LookupIDVersion permits wire.VerifyTables.LookupID, and with it TableVerification.FinishedLookups.
 	LookupIDVersion ClusterVersion = 5
 	// MarkEvidenceVersion permits Record.DiskProofs, and keeps each remote mark while a record needs it.

@@ -194,6 +194,9 @@ func (n *Node) admitRecord(r *replica.Replica, record *model.Record) bool {
 		replicaHost{n}.RaiseLastingAlarm(record.Partition, fmt.Sprintf(
 			"this copy reached decree %d under ballot %d, on a branch that `salvor meta rebuild` did not keep; the copy is in quarantine", last, held.Ballot))
 	}
+	r.ReportReturnedWrites(func(position model.Position) bool {
+		return record.IsVoid(position) || record.OmittedBallots.Contains(position.Ballot) || !n.lineage.Get().MayHaveIssued(position.Ballot)
+	})
 	r.QuarantineForeignCopy()
 	return true
 }

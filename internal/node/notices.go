@@ -152,6 +152,10 @@ func (n *Node) describeNotice(known *notice) string {
 	if found == nil {
 		return fmt.Sprintf("%s; `salvor quarantine purge` ends this alarm, or delete %s in the data directory and restart the node", known.Alarm, known.path)
 	}
+	if found.IsCovered {
+		return fmt.Sprintf("partition %d: the decrees %d to %d of this copy are in quarantine, and have yet to be added to the approved report",
+			found.Partition, found.First, found.Last.Decree)
+	}
 	return fmt.Sprintf("partition %d: this copy has the committed decrees %d to %d, which the partition lacks: "+
 		"a fault outside the fault model occurred; they are in quarantine", found.Partition, found.First, found.Committed)
 }

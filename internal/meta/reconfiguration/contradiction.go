@@ -23,6 +23,11 @@ func (e *Executor) HandleContradictions(session *liveness.Session, reported []mo
 			continue
 		}
 		next := metastate.NewEpoch(record)
+		if found.IsCovered {
+			next.ReturnedEnds = append(slices.Clone(record.ReturnedEnds[max(0, len(record.ReturnedEnds)-model.MaxContradictionCount+1):]), found.Last)
+			e.ProposeRecord(next, metastate.NewReturnEvent(&found, e.GetNodeName(found.Node)))
+			continue
+		}
 		next.Contradictions = append(slices.Clone(record.Contradictions), found)
 		if len(next.Contradictions) > model.MaxContradictionCount {
 			if !next.Contradictions[0].Approved {

@@ -46,6 +46,8 @@ type Loss struct {
 	LikelyToTime int64
 	// HasAllKeys is set when Keys has the key of every decree at risk.
 	HasAllKeys bool
+	// ReturnedToTime is set only in an approved report.
+	ReturnedToTime int64
 }
 
 // reportLoss returns the loss report of decision, or nil when nothing is at risk.

@@ -47,7 +47,8 @@ func (r Reporter) ListEvents(query api.EventQuery) api.EventPage {
 		earlierCount := countEventsBefore(history, query.Since)
 		for index := range history {
 			event, eventTime := &history[index], ToTime(history[index].Time)
-			if eventTime.Before(query.Since) && (index < earlierCount || event.Kind != metastate.EventApproval) {
+			hasLaterWrite := event.Loss != nil && event.Loss.ReturnedToTime != 0 && !ToTime(event.Loss.ReturnedToTime).Before(query.Since)
+			if !hasLaterWrite && eventTime.Before(query.Since) && (index < earlierCount || event.Kind != metastate.EventApproval) {
 				continue
 			}
 			if event.Kind == metastate.EventApproval {

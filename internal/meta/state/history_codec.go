@@ -58,6 +58,11 @@ func (p *Partition) AppendEvent(event *Event) {
 		history.approvals = limitApprovals(append(slices.Clone(history.approvals), *event))
 		return
 	}
+	if event.Kind == EventReturn && event.Loss != nil {
+		history.addReturnedWrites(event.Loss)
+		event = new(*event)
+		event.Loss = nil
+	}
 	var buffer [512]byte // MarshalMsg would grow encoded by an upper bound of the event's size.
 	history.encoded = append(history.encoded, model.Append(buffer[:0], event)...)
 	history.encodedCount++

@@ -43,6 +43,8 @@ type StoredLoss struct {
 	LikelyLast   model.Decree
 	LikelyToTime int64
 	HasAllKeys   bool
+	// ReturnedToTime is the time of the last write that an EventReturn has added, or 0. It needs model.ReturnedWritesVersion.
+	ReturnedToTime int64
 }
 
 // EventKind is the kind of an Event.
@@ -56,11 +58,13 @@ const (
 	EventSeal
 	EventReader
 	EventApproval
+	// EventReturn adds its Loss to the approval after the last forced rebuild, and is stored without it.
+	EventReturn
 )
 
 // String returns the kind's name in operator output.
 func (k EventKind) String() string {
-	return [...]string{"open", "drop", "add", "seal", "reader", "approval"}[k]
+	return [...]string{"open", "drop", "add", "seal", "reader", "approval", "return"}[k]
 }
 
 // Event is one element of a partition's history.

@@ -491,8 +491,8 @@ func (z *Partition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StoredLoss) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint64(o, uint64(z.First))
 	o = msgp.AppendUint64(o, uint64(z.Last))
 	o = msgp.AppendString(o, z.Source)
@@ -525,6 +525,7 @@ func (z *StoredLoss) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.LikelyLast))
 	o = msgp.AppendInt64(o, z.LikelyToTime)
 	o = msgp.AppendBool(o, z.HasAllKeys)
+	o = msgp.AppendInt64(o, z.ReturnedToTime)
 	return
 }
 
@@ -720,6 +721,14 @@ func (z *StoredLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReturnedToTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReturnedToTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -734,7 +743,7 @@ func (z *StoredLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StoredLoss) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Source) + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Source) + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Keys {
 		s += msgp.BytesPrefixSize + len(z.Keys[za0001])
 	}
@@ -746,7 +755,7 @@ func (z *StoredLoss) Msgsize() (s int) {
 	for za0003 := range z.Entries {
 		s += z.Entries[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
 	return
 }
 

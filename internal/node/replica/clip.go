@@ -106,6 +106,7 @@ func (r *Replica) reportExcess(first model.Position) {
 		r.env.RaiseLastingAlarm(r.partition, describe("with a write of an approved loss in its tables"))
 	case seal.Approved && r.record.IsVoid(last) && r.precedesForcedRebuild(last.Ballot):
 		r.env.RaiseLastingAlarm(r.partition, describe(fmt.Sprintf("beyond decree %d of the approval after `salvor meta rebuild`", seal.Position.Decree)))
+		r.ReportReturnedWrites(r.record.IsVoid)
 	case seal.Approved && r.record.IsVoid(last):
 		// A copy's committed point lags, so any entry beyond an approval may have been acknowledged.
 		r.env.RaiseLastingAlarm(r.partition, describe(fmt.Sprintf("beyond decree %d of an approved loss", seal.Position.Decree)))

@@ -20,6 +20,19 @@ func (r *Replica) QuarantineForeignCopy() {
 	r.discardLog(model.Truncation{})
 }
 
+// ReportReturnedWrites has the entries from the first with isLost on added to the approved report of a forced rebuild. It precedes their removal.
+func (r *Replica) ReportReturnedWrites(isLost func(model.Position) bool) {
+	for count := range len(r.log.entries) + 1 {
+		if position := r.log.getPrefixPosition(count); position.Decree > 0 && isLost(position) {
+			found := r.newContradiction(count - 1)
+			if found.IsCovered = true; r.env.Identity.Definition.HasVersion(model.ReturnedWritesVersion) {
+				r.env.StoreContradiction(found, func() {})
+			}
+			return
+		}
+	}
+}
+
 // precedesForcedRebuild reports whether a forced rebuild has followed ballot. The replaced service may have acknowledged writes
 // of that ballot at any time, also after the operator had checked the report.
 func (r *Replica) precedesForcedRebuild(ballot model.Ballot) bool {

@@ -21,7 +21,7 @@ const (
 // GetNoticePath returns the file of notice, relative to the data directory. Equal notices have the same file.
 func GetNoticePath(notice *model.Notice) string {
 	name := fmt.Sprintf("p%d-%016x", notice.Partition, xxh3.Hash(model.Append(nil, notice)))
-	if found := notice.Contradiction; found != nil {
+	if found := notice.Contradiction; found != nil && !found.IsCovered {
 		name += fmt.Sprintf(contradictionFormat, found.Node, found.First, found.Committed, found.Last.Decree, found.Last.Ballot, found.ToTime)
 	}
 	return path.Join(directory, name+noticeSuffix)

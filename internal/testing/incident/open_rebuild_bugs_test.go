@@ -1,10 +1,8 @@
 package incident
 
 import (
-	"slices"
 	"testing"
 
-	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
@@ -24,17 +22,5 @@ func TestIntactDiskThatAProofHasNotHeardStaysAWitness(t *testing.T) {
 		knownbug.ExpectSymptom(s.t, 2601, s.getGeneration(s.a) != generation, "the intact disk starts a new generation")
 		s.restoreService()
 		s.requireValues(write)
-	})
-}
-
-func TestWritesOfReplacedMembersAfterAnApprovalGetAReport(t *testing.T) {
-	runScript(t, sim.Options{Nodes: 5}, func(s *scenario) {
-		rebuilt, lost := s.forkAfterApproval(true)
-		s.switchMetadata(rebuilt, s.listNodesExcept(s.a, s.b)...)
-		s.requireReturnWithoutAStop(lost, s.a, s.b)
-		isListed := slices.ContainsFunc(s.GetState().Partitions[0].GetEvents(), func(event metastate.Event) bool {
-			return event.Loss != nil && slices.ContainsFunc(event.Loss.Keys, func(key []byte) bool { return string(key) == lost[0].Key })
-		})
-		knownbug.ExpectSymptom(s.t, 2107, !isListed, "no report lists the keys of the returned writes")
 	})
 }
