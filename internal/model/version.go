@@ -55,6 +55,8 @@ const (
 	SourceBallotsVersion ClusterVersion = 5
 	// ReturnedWritesVersion permits Contradiction.IsCovered, and with it Record.ReturnedEnds and the metadata's event of a return.
 	ReturnedWritesVersion ClusterVersion = 5
+	// ReportedBlocksVersion permits the note in a stored approval that the history has the reports of all earlier blocks.
+	ReportedBlocksVersion ClusterVersion = 5
 	// LookupIDVersion permits wire.VerifyTables.LookupID, and with it TableVerification.FinishedLookups.
 	LookupIDVersion ClusterVersion = 5
 	// MarkEvidenceVersion permits Record.DiskProofs, and keeps each remote mark while a record needs it.

@@ -140,6 +140,7 @@ func (e *Executor) CompleteChange(change *metastate.Change) {
 		e.partitions.GetEntry(next.Partition).AddLeaseHolder(record, next)
 		if change.Event != nil {
 			change.Event.Complete(record, next, e.clock.GetCorrectedWallTime())
+			e.NoteReportedBlocks(next, change.Event)
 		}
 		e.scheduler.StampCopying(next)
 		next.DiskProofs = e.marks.CompleteProofs(next)

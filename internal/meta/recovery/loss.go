@@ -46,8 +46,9 @@ type Loss struct {
 	LikelyToTime int64
 	// HasAllKeys is set when Keys has the key of every decree at risk.
 	HasAllKeys bool
-	// ReturnedToTime is set only in an approved report.
-	ReturnedToTime int64
+	// ReturnedToTime and FollowsReportedBlocks are set only in an approved report.
+	ReturnedToTime        int64
+	FollowsReportedBlocks bool
 }
 
 // reportLoss returns the loss report of decision, or nil when nothing is at risk.

@@ -31,11 +31,7 @@ func findMissingReports(state *metastate.State, partition model.PartitionID, eve
 			firstPoint, lastDecree = min(firstPoint, event.Point.Decree), max(lastDecree, event.Loss.Last)
 		}
 	}
-	completeSince := rebuildBallot
-	if source := state.Definition.GetRestoreSource(); source != nil {
-		completeSince = max(completeSince, source.Fence)
-	}
-	missing := api.MissingReports{Partition: partition, HasBlocks: hasUnreportedBlock(record, approvals, completeSince)}
+	missing := api.MissingReports{Partition: partition, HasBlocks: hasUnreportedBlock(record, approvals, getFirstCompleteBallot(state, rebuildBallot))}
 	for _, seal := range record.Seals {
 		if seal.Approved && seal.Position.Decree < firstPoint && !isRestoreSeal(state.Definition, seal) {
 			missing.LastDecree = min(firstPoint, record.LostThrough)
@@ -70,11 +66,37 @@ func findMissingReports(state *metastate.State, partition model.PartitionID, eve
 	return &missing
 }
 
+// getFirstCompleteBallot returns the ballot from which no rebuild or restore has removed an approval.
+func getFirstCompleteBallot(state *metastate.State, rebuildBallot model.Ballot) model.Ballot {
+	if source := state.Definition.GetRestoreSource(); source != nil {
+		return max(rebuildBallot, source.Fence)
+	}
+	return rebuildBallot
+}
+
+// NoteReportedBlocks sets FollowsReportedBlocks in event, which is about to be stored with next.
+func (r Reporter) NoteReportedBlocks(next *model.Record, event *metastate.Event) {
+	if state := r.source.GetState(); event.Loss != nil && len(event.Loss.Blocks) > 0 && state.Definition.HasVersion(model.ReportedBlocksVersion) {
+		var approvals []*metastate.Event
+		for _, stored := range append(state.Partitions[next.Partition].GetEvents(), *event) {
+			if stored.Kind == metastate.EventApproval && stored.Loss != nil {
+				approvals = append(approvals, &stored)
+			}
+		}
+		event.Loss = new(*event.Loss)
+		event.Loss.FollowsReportedBlocks = !hasUnreportedBlock(next, approvals, getFirstCompleteBallot(state, r.GetLineage().RebuildBallot))
+	}
+}
+
 // hasUnreportedBlock reports whether record may have accepted a block that none of approvals covers. A rebuild or a restore may have
 // removed approvals below the ballot completeSince.
 func hasUnreportedBlock(record *model.Record, approvals []*metastate.Event, completeSince model.Ballot) bool {
 	if metastate.MayHaveDroppedApprovals(len(approvals)) {
 		completeSince = max(completeSince, approvals[0].Ballot+1)
+	} else if slices.ContainsFunc(approvals, func(approval *metastate.Event) bool {
+		return approval.Loss.FollowsReportedBlocks && approval.Ballot >= completeSince
+	}) {
+		completeSince = 0
 	}
 	var reportedBlocks []model.LostBlock
 	summarizedCount := 0

@@ -8,7 +8,6 @@ import (
 
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 func TestSummarizedApprovalIsNoMissingReport(t *testing.T) {
@@ -39,5 +38,7 @@ func TestSummarizedApprovalIsNoMissingReport(t *testing.T) {
 		require.Equal(t, test.isMissing, findMissingReports(state, 0, events, test.rebuildBallot) != nil, name)
 	}
 	state := &metastate.State{Partitions: []metastate.Partition{{Record: &model.Record{AcceptedBlocks: blocks[:6]}}}}
-	knownbug.ExpectSymptom(t, 3304, findMissingReports(state, 0, events, fileBallot+1) != nil, "the summary of an older table's blocks counts as missing")
+	events[0].Ballot, events[0].Loss.FollowsReportedBlocks = fileBallot+1, true
+	require.Nil(t, findMissingReports(state, 0, events, fileBallot+1), "the record had no block before the first approval")
+	require.NotNil(t, findMissingReports(state, 0, events, fileBallot+2), "a later rebuild may have added blocks")
 }

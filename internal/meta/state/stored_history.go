@@ -45,6 +45,8 @@ type StoredLoss struct {
 	HasAllKeys   bool
 	// ReturnedToTime is the time of the last write that an EventReturn has added, or 0. It needs model.ReturnedWritesVersion.
 	ReturnedToTime int64
+	// FollowsReportedBlocks is set if the history had the report of every block that was accepted before Blocks. It needs model.ReportedBlocksVersion.
+	FollowsReportedBlocks bool
 }
 
 // EventKind is the kind of an Event.

@@ -491,8 +491,8 @@ func (z *Partition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StoredLoss) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint64(o, uint64(z.First))
 	o = msgp.AppendUint64(o, uint64(z.Last))
 	o = msgp.AppendString(o, z.Source)
@@ -526,6 +526,7 @@ func (z *StoredLoss) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.LikelyToTime)
 	o = msgp.AppendBool(o, z.HasAllKeys)
 	o = msgp.AppendInt64(o, z.ReturnedToTime)
+	o = msgp.AppendBool(o, z.FollowsReportedBlocks)
 	return
 }
 
@@ -729,6 +730,14 @@ func (z *StoredLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FollowsReportedBlocks, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FollowsReportedBlocks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -755,7 +764,7 @@ func (z *StoredLoss) Msgsize() (s int) {
 	for za0003 := range z.Entries {
 		s += z.Entries[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
