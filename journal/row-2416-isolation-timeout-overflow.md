@@ -8,4 +8,4 @@ Found by an independent review.
 
 **Test.** `TestIsolationTimeoutThatWouldOverflowIsRefused`.
 
-**Open.** The row's other limits, which come from reading: the size of a manifest, dropped deletions, the lineage, and the elements of most messages.
+The row's [other limits](row-2416-manifest-and-element-limits.md) have their own file.

@@ -27,7 +27,7 @@ type FeedSubscription struct {
 
 // FeedRequest polls all subscriptions of its connection. The next one follows its FeedResponse.
 type FeedRequest struct {
-	Subscriptions []FeedSubscription
+	Subscriptions []FeedSubscription `msg:",limit=1048576"`
 }
 
 // FeedElement is the new state of one field, member or item.

@@ -495,6 +495,10 @@ func (z *FeedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Subscriptions")
 			return
 		}
+		if zb0002 > 1048576 {
+			err = msgp.ErrLimitExceeded
+			return
+		}
 		if cap(z.Subscriptions) >= int(zb0002) {
 			z.Subscriptions = (z.Subscriptions)[:zb0002]
 		} else {

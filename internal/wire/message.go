@@ -80,3 +80,16 @@ func DecodeMessage(data []byte) (Message, error) {
 	}
 	return message, nil
 }
+
+// maxUnlimitedSize bounds a client's message of a type whose arrays have no limit. One byte can declare an element of hundreds.
+const maxUnlimitedSize = 64 << 10
+
+// DecodeClientMessage is DecodeMessage for the data of a client. It refuses a message whose decoding could exhaust the memory.
+func DecodeClientMessage(data []byte) (Message, error) {
+	if len(data) > maxUnlimitedSize && int(data[0]) < len(messageTypes) {
+		if messageType := messageTypes[data[0]]; messageType != reflect.TypeFor[RequestBatch]() && messageType != reflect.TypeFor[FeedRequest]() {
+			return nil, fmt.Errorf("%s from a client has %d bytes, limit is %d", messageType, len(data), maxUnlimitedSize)
+		}
+	}
+	return DecodeMessage(data)
+}

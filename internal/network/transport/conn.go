@@ -182,7 +182,11 @@ func (c *Conn) readMessage() (wire.Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	message, err := wire.DecodeMessage(payload)
+	decode := wire.DecodeMessage
+	if c.account != nil {
+		decode = wire.DecodeClientMessage
+	}
+	message, err := decode(payload)
 	if err != nil {
 		c.logDecodeError(err)
 	}

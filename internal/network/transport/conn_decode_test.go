@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 	"log/slog"
@@ -9,6 +10,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestReceiveLogsWhyAMessageCannotBeDecoded(t *testing.T) {
@@ -25,4 +29,24 @@ func TestReceiveLogsWhyAMessageCannotBeDecoded(t *testing.T) {
 	_, err := conn.Receive()
 	require.Error(t, err)
 	require.Contains(t, output.String(), err.Error())
+}
+
+// Each byte declares one element, for which a decoder would allocate a whole structure.
+func TestClientCannotDeclareMillionsOfElements(t *testing.T) {
+	const elementCount = 2 << 20
+	for _, message := range []wire.Message{&wire.Replication{}, &wire.FeedRequest{}, &wire.RequestBatch{}} {
+		payload := msgp.AppendArrayHeader(msgp.AppendArrayHeader(wire.AppendMessage(nil, message)[:1], 1), elementCount)
+		payload = append(payload, bytes.Repeat(msgp.AppendArrayHeader(nil, 0), elementCount)...)
+		header := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(len(payload))), crc32.Checksum(payload, castagnoli))
+		sender, receiver := net.Pipe()
+		go func() {
+			_, _ = sender.Write(append(header, payload...))
+			_ = sender.Close()
+		}()
+		conn := NewConn(receiver)
+		conn.logWarning = slog.New(slog.DiscardHandler).Warn
+		NewMemoryPool(1 << 30).AddConn(conn)
+		_, err := conn.Receive()
+		require.ErrorContains(t, err, "limit", "%T", message)
+	}
 }

@@ -17,16 +17,29 @@ type backlogState struct {
 	// garbageSize is what the merge frees meanwhile.
 	garbageSize int64
 	seenAt      time.Duration
+	// listSize bounds the encoded size of manifest.Files.
+	listSize int
 }
+
+func (s *Scheduler) updateBacklog() *backlogState {
+	state, manifest := &s.merges.backlog, s.replica.GetManifest()
+	if state.manifest != manifest {
+		*state = backlogState{
+			manifest: manifest, size: manifest.GetSize(), growth: s.merges.unfinished.EstimateMergeGrowth(manifest), garbageSize: s.GetGarbageSize(),
+			seenAt: s.env.Now(), listSize: (&model.Manifest{Files: manifest.Files}).Msgsize(),
+		}
+	}
+	return state
+}
+
+// GetTableListSize bounds the bytes that the checkpoint's tables take in its manifest. It is cheap enough for each write.
+func (s *Scheduler) GetTableListSize() int { return s.updateBacklog().listSize }
 
 // IsMergeOutrun reports whether new values must wait for a merge, because the space of a full merge has no room for them and for
 // unflushedSize. The reserve covers that too, but takes effect only after a heartbeat and an assignment, in which a fast writer
 // can fill a small disk. Like the reserve, it counts if two members lack the space. The primary alone counts while it merges.
 func (s *Scheduler) IsMergeOutrun(unflushedSize int64) bool {
-	state, manifest := &s.merges.backlog, s.replica.GetManifest()
-	if state.manifest != manifest {
-		*state = backlogState{manifest, manifest.GetSize(), s.merges.unfinished.EstimateMergeGrowth(manifest), s.GetGarbageSize(), s.env.Now()}
-	}
+	state := s.updateBacklog()
 	// An entry takes its space once in its table, and again in the merge.
 	growth := state.growth + 2*unflushedSize
 	_, secondLowest := s.replica.GetLowestFreeBytes()

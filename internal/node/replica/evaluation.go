@@ -77,6 +77,8 @@ func (r *Replica) CheckSpace() wire.Response {
 	switch member := r.FindFullMember(); {
 	case member != "":
 		return wire.Response{Status: wire.StatusReadOnly, Detail: "the disk of " + member + " is full; delete keys, or add disk space"}
+	case r.primary != nil && r.primary.checkpoints.GetTableListSize() > maxTableListSize:
+		return wire.Response{Status: wire.StatusReadOnly, Detail: "the partition has too many tables for the length of its keys; delete keys, or use more partitions"}
 	case !r.env.Tables.Merges.AdmitsWrites(r.partition, r.env.Now()) || r.primary != nil && r.primary.checkpoints.IsMergeOutrun(r.GetMemorySize()):
 		return wire.Response{Status: wire.StatusTryAgain, Overloaded: true, Detail: "the node is overloaded: its merges lag, and disk space is low"}
 	default:

@@ -12,6 +12,10 @@ import (
 // maxManifestSize leaves room in a log record for the rest of a state or an entry.
 const maxManifestSize = wal.MaxRecordLength * 3 / 4
 
+// maxTableListSize is the part of a manifest for tables above which a partition refuses values. The rest holds the receipts, and the tables
+// of the deletes and of their merge. A partition whose manifest had no room for those could never shrink.
+const maxTableListSize = maxManifestSize * 2 / 3
+
 // switchManifest makes manifest the checkpoint. The old tables go once the new state is durable.
 func (r *Replica) switchManifest(manifest *model.Manifest) {
 	r.installer.ReleaseOffers(manifest)

@@ -28,3 +28,15 @@
   replacement: 'removedSize += 0 * owners[key].Size'
   package: testing/incident
   test: TestRemovedCollectionFreesItsSpaceInAQuietPartition
+- name: values_leave_room_in_the_manifest
+  file: node/replica/evaluation.go
+  text: 'GetTableListSize() > maxTableListSize'
+  replacement: 'GetTableListSize() > 2*maxTableListSize'
+  package: node/replica
+  test: TestValuesLeaveRoomInTheManifestForDeletes
+- name: large_client_message_has_limited_elements
+  file: wire/message.go
+  text: 'len(data) > maxUnlimitedSize &&'
+  replacement: 'false &&'
+  package: network/transport
+  test: TestClientCannotDeclareMillionsOfElements
