@@ -17,6 +17,8 @@ import (
 // the metadata service's log, so it works during a replay and without a quorum.
 type credentialKeeper struct {
 	process *Process
+	// cancelPresentation ends the handshakes for the previous certificate. It is nil before the first renewal.
+	cancelPresentation context.CancelFunc
 
 	storeMutex sync.Mutex
 	// stored is what both copies in revocationFile hold.
@@ -63,19 +65,36 @@ func (k *credentialKeeper) reloadFiles(ctx context.Context) error {
 	return err
 }
 
-// presentCertificate makes one handshake with each member, which learns of a renewal in no other way.
+// presentCertificate makes one successful handshake with each member, which learns of a renewal in no other way.
 func (k *credentialKeeper) presentCertificate(ctx context.Context) {
+	if k.cancelPresentation != nil {
+		k.cancelPresentation()
+	}
+	ctx, k.cancelPresentation = context.WithCancel(ctx)
+	for _, member := range k.process.directory.ListMembers() {
+		go func() {
+			for !k.presentToMember(ctx, member.Name) && sleep.ForDuration(ctx, credentials.ReloadInterval) == nil {
+			}
+		}()
+	}
+}
+
+// presentToMember reports whether the named member has seen the certificate, or is no longer one.
+func (k *credentialKeeper) presentToMember(ctx context.Context, name string) bool {
 	channel := transport.ChannelMeta
 	if k.process.Credential.Role == credentials.RoleMeta {
 		channel = transport.ChannelRaft
 	}
 	for _, member := range k.process.directory.ListMembers() {
-		go func() {
-			if conn, err := k.process.newEndpoint().Dial(ctx, member.Name, member.Address, channel); err == nil {
+		if member.Name == name {
+			conn, err := k.process.newEndpoint().Dial(ctx, name, member.Address, channel)
+			if err == nil {
 				_ = conn.Close()
 			}
-		}()
+			return err == nil
+		}
 	}
+	return true
 }
 
 func (k *credentialKeeper) storeRevocations() error {

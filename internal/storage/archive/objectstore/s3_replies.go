@@ -39,6 +39,8 @@ func checkReply(request *http.Request, response *http.Response) error {
 		if response.StatusCode != http.StatusPartialContent || returned != "" && !strings.HasPrefix(returned, "bytes "+offset+"-") {
 			return fmt.Errorf("expected status 206 with the bytes %s, found status %d with Content-Range %q", requested, response.StatusCode, returned)
 		}
+		_, err := bufferBody(response) // The client repeats a request only if its round trip fails.
+		return err
 	case request.Method == http.MethodPut && response.Header.Get("ETag") == "":
 		return fmt.Errorf("the reply to an upload has status %d and no ETag", response.StatusCode)
 	case request.URL.Query().Has("list-type"):
@@ -47,11 +49,16 @@ func checkReply(request *http.Request, response *http.Response) error {
 	return nil
 }
 
-// checkListingReply replaces the body of response by a copy in memory.
-func checkListingReply(response *http.Response) error {
+// bufferBody replaces the body of response by a copy in memory, and returns that.
+func bufferBody(response *http.Response) ([]byte, error) {
 	body, err := io.ReadAll(response.Body)
 	response.Body.Close()
 	response.Body = io.NopCloser(bytes.NewReader(body))
+	return body, err
+}
+
+func checkListingReply(response *http.Response) error {
+	body, err := bufferBody(response)
 	if err == nil {
 		err = xml.Unmarshal(body, &struct {
 			XMLName xml.Name `xml:"ListBucketResult"`

@@ -17,12 +17,16 @@ import (
 )
 
 func startMockServer(t *testing.T, getReply func(*http.Request) (status int, body string)) model.ArchiveURL {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return startMockHandler(t, func(writer http.ResponseWriter, request *http.Request) {
 		status, body := getReply(request)
 		writer.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
 		writer.WriteHeader(status)
 		fmt.Fprint(writer, body)
-	}))
+	})
+}
+
+func startMockHandler(t *testing.T, handler http.HandlerFunc) model.ArchiveURL {
+	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	t.Setenv("AWS_ACCESS_KEY_ID", "test-access-key")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-secret-key")
