@@ -27,7 +27,6 @@ func TestCopyThatTheReportOfAForcedRebuildCoversStopsNothing(t *testing.T) {
 		s.putKey(s.newKey(0))
 		s.haltMetadata(restoreVariant{})
 		s.rebuildKeeping(spares[0])
-		s.isForkHidden = true
 		require.Equal(s.t, 1, s.restoreService())
 		require.False(s.t, s.GetRecord(0).IsStopped())
 		s.requireQuarantined(lost...)

@@ -217,6 +217,8 @@ func (c *Cluster) checkRecords() {
 		}
 		if slices.ContainsFunc(record.Contradictions, func(found model.Contradiction) bool { return !c.isRefutedByMarks(found) }) {
 			c.failf("partition %d was stopped inside the fault model: %+v", index, record.Contradictions)
+		} else if len(record.Contradictions) > 0 {
+			c.Coverage[MarkStopCoverage] = 1
 		}
 		for _, event := range partition.GetEvents() {
 			if event.Epoch == record.Epoch && !isRebuild {

@@ -57,6 +57,10 @@ func (s *schedule) checkApprovalIsNeeded(previous *model.Record, approval *metas
 	}
 }
 
+// MarkStopCoverage counts the schedules with a stop that isRefutedByMarks permits. It may cost an approval without any lost write,
+// which is known bug 4304.
+const MarkStopCoverage = "stop of a partition whose witnesses have all lost a marked frame"
+
 // isRefutedByMarks reports whether found concerns a seal of which each witness has really lost a frame that it had synced and marked.
 // Even one lying disk can cause that, beside a bad sector or alone, and the leader then cannot exclude a lost write.
 func (c *Cluster) isRefutedByMarks(found model.Contradiction) bool {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/simtest"
 )
 
@@ -68,6 +69,7 @@ func runSchedules(t *testing.T, count uint64, run func(uint64, func(string)) Sch
 	for _, name := range slices.Sorted(maps.Keys(coverage)) {
 		t.Logf("%10d %s", coverage[name], name)
 	}
+	knownbug.AllowSymptom(t, 4304, coverage[MarkStopCoverage] > 0, MarkStopCoverage)
 	return coverage
 }
 
