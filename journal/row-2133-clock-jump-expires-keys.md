@@ -11,13 +11,13 @@ once the batches are deleted. `TestRestoreBeforeAJumpAheadKeepsTheKeysThatTheJum
 
 **Fixed: the running cluster.** The leader keeps a *trusted clock*, which follows the median no faster than a monotonic clock can drift. While the two differ by over 3 s,
 only the earlier one is committed, and a relative expiry counts from the later one. Estimates and the times of entries follow the wall clocks as before, so the archive needs no marker,
-and a wrong trusted clock can only refuse or delay. A new leader takes the trusted clock from the nodes, choosing the one nearest to the wall clocks. The metadata stores the size of a jump ahead for a restart.
+and a wrong trusted clock can only refuse or delay. A new leader takes the trusted clock from the nodes, choosing among the recent ones the nearest to the wall clocks. The metadata stores the size of a jump ahead for a restart.
 
 **Tests.** `TestNoHistoryOfTheClocksExpiresAKeyEarly` draws jumps both ways, corrections in steps, wrong starts, elections and restarts. `clock_jump_test.go` has one script for each rule.
 The scripts of the ten bugs below pass on real processes. Three that read a due key during a jump ahead now accept `TRYAGAIN` there, and read it after the correction.
 
 **Cost.** Due keys are refused during a jump ahead. A relative expiry that is set during a jump can pass up to 15 h late. A correction by over a minute needs `clock confirm`,
-unless it follows a restart of the whole cluster within 5 minutes. Two fields each in heartbeats and assignments, and one in the metadata, need version 5.
+unless it follows a restart of the whole cluster within 5 minutes, and is at most 15 h ahead. Such a jump is accepted after 5 more minutes, also if it is wrong. Two fields each in heartbeats and assignments, and one in the metadata, need version 5.
 
 **Not fixable.** Clocks that are ahead when every process starts are indistinguishable from a longer outage, whose time must count.
 

@@ -25,7 +25,7 @@ func toClusterTime(duration time.Duration) model.ClusterTime {
 // noteWitness takes a recent report. Only a node's first counts, because it later gets the trusted clock of this leader.
 func (k *Keeper) noteWitness(node model.NodeID, report wire.TimeReport) {
 	if !k.isWitnessHeard[node] && report.Trusted != 0 {
-		k.trusted.witnesses = append(k.trusted.witnesses, witness{toDuration(report.Trusted) - k.Now(), k.Now() - report.TrustedAge})
+		k.trusted.addWitness(witness{toDuration(report.Trusted) - k.Now(), k.Now() - report.TrustedAge})
 	}
 	k.isWitnessHeard[node] = true
 }

@@ -59,7 +59,7 @@ func NewKeeper(view *leadership.View, proposals *proposal.Queue, nodes *liveness
 	return &Keeper{
 		View: view, proposals: proposals, nodes: nodes, outbox: outbox, readings: map[model.NodeID]Offset{},
 		offsets: map[model.NodeID]Offset{}, memberReadings: map[string]memberReading{}, sentRenewals: map[model.NodeID]sentRenewals{},
-		isWitnessHeard: map[model.NodeID]bool{}, isRestart: len(view.State.Partitions) > 0,
+		trusted: trustedClock{evidenceAt: noEvidence}, isWitnessHeard: map[model.NodeID]bool{}, isRestart: len(view.State.Partitions) > 0,
 	}
 }
 

@@ -2,6 +2,7 @@ package clustertime
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -19,8 +20,10 @@ const (
 	// maxAbsorbedJump is the largest jump that the trusted clock follows by itself, at the rate of model.MaxClockDriftPercent.
 	maxAbsorbedJump = maxClockError
 	// correctionPeriod is how long after a start without a witness a jump may be the correction of clocks that started wrong.
-	// Such a jump is accepted once it has lasted that long too.
+	// Such a jump is accepted once it has lasted that long too, unless it is ahead by more than maxExpiryDelay.
 	correctionPeriod = 5 * time.Minute
+	// maxWitnessLag is how much older than the newest evidence a witness may be. The drift that an older one allows could hide a jump.
+	maxWitnessLag = time.Minute
 )
 
 // witness is the trusted clock of an earlier leader, as a node's monotonic clock has continued it since continuedAt.
@@ -47,8 +50,22 @@ type trustedClock struct {
 	isStarted bool
 	// witnesses holds those that no update has used since isStarted was set.
 	witnesses []witness
+	// evidenceAt is the latest witness.continuedAt, or the time of the last step that this leader has seen. It starts at noEvidence.
+	evidenceAt time.Duration
 	// A jump before correctionEndsAt is accepted at acceptAt. Either is 0 if there is no such time.
 	correctionEndsAt, acceptAt time.Duration
+}
+
+const noEvidence time.Duration = math.MinInt64
+
+func (c *trustedClock) addWitness(added witness) {
+	c.witnesses = append(c.witnesses, added)
+	c.dropOldWitnesses(added.continuedAt)
+}
+
+func (c *trustedClock) dropOldWitnesses(evidenceAt time.Duration) {
+	c.evidenceAt = max(c.evidenceAt, evidenceAt)
+	c.witnesses = slices.DeleteFunc(c.witnesses, func(w witness) bool { return w.continuedAt+maxWitnessLag < c.evidenceAt })
 }
 
 // getJump returns how far the wall clocks have jumped ahead, or 0.
@@ -79,13 +96,16 @@ func (c *trustedClock) followWallClock(wall Offset, isDecisive bool, now time.Du
 	if distance := wall - c.offset; distance.Abs() <= maxAbsorbedJump {
 		c.offset += min(max(distance, -maxDrift), maxDrift)
 	}
+	if hasStepped {
+		c.dropOldWitnesses(now)
+	}
 	if hasStepped || c.getJump() == 0 {
 		c.acceptAt = 0
 	}
 	if hasStepped && now < c.correctionEndsAt {
 		c.acceptAt = now + correctionPeriod
 	}
-	if c.getJump() != 0 && c.hasConsistentWitness(now) || c.acceptAt != 0 && now >= c.acceptAt && isDecisive {
+	if c.getJump() != 0 && c.hasConsistentWitness(now) || c.acceptAt != 0 && now >= c.acceptAt && isDecisive && c.getJump() <= maxExpiryDelay {
 		c.offset = wall
 	}
 	c.witnesses = nil

@@ -207,3 +207,32 @@ func TestNodeThatMissedAConfirmationRevivesNoJump(t *testing.T) {
 		s.waitUntil("the other node has refuted it", func() bool { return !s.HasClockJump() })
 	})
 }
+
+// The drift that the returning node must allow for exceeds the jump.
+func TestNodeThatWasCutOffForLongRefutesNoJump(t *testing.T) {
+	runVariants(t, sim.Options{}, map[string]bool{"same leader": false, "election": true}, func(s *scenario, hasElection bool) {
+		s.writeExpiringKey(time.Hour)
+		s.Run(observationPeriod)
+		s.cutFromMeta(s.b)
+		s.replaceMetadataLeader()
+		s.Run(15 * time.Minute)
+		s.jumpAllClocks(12 * time.Second)
+		if s.Heal(); hasElection {
+			s.replaceMetadataLeader()
+		}
+		s.waitUntilHealthy()
+		s.Run(observationPeriod)
+		require.True(s.t, s.HasClockJump())
+	})
+}
+
+func TestLargeJumpAheadAfterARestartNeedsAConfirmation(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		write := s.writeExpiringKey(time.Hour)
+		s.restartWithShiftedClocks(0)
+		s.Run(observationPeriod)
+		s.jumpAllClocks(year)
+		s.Run(correctionPeriod)
+		s.requireRefusedRead(write)
+	})
+}

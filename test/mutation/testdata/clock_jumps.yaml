@@ -82,3 +82,15 @@
   replacement: 'return false && hasJumped &&'
   package: testing/incident
   test: TestKeyThatIsDueOnlyByAJumpIsRefusedAtOnce
+- name: old_witness_refutes_no_jump
+  file: meta/clustertime/trusted_clock.go
+  text: 'w.continuedAt+maxWitnessLag < c.evidenceAt'
+  replacement: 'false'
+  package: testing/incident
+  test: TestNodeThatWasCutOffForLongRefutesNoJump
+- name: large_jump_ahead_is_never_accepted
+  file: meta/clustertime/trusted_clock.go
+  text: ' && c.getJump() <= maxExpiryDelay'
+  replacement: ''
+  package: testing/incident
+  test: TestLargeJumpAheadAfterARestartNeedsAConfirmation
