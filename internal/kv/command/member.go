@@ -119,7 +119,7 @@ func (c *call) parseScanOptions(valueType model.ValueType) (pattern *Glob, count
 			index++
 			count = int(min(c.getInteger(index), maxScanCount))
 			c.failUnless(count > 0, errSyntax)
-		case IsKeyword(option, "MATCH") && hasArgument && pattern == nil:
+		case IsKeyword(option, "MATCH") && hasArgument && c.transaction.GetError() == nil:
 			index++
 			var err error
 			pattern, err = CompileGlob(c.arguments[index])

@@ -88,14 +88,20 @@ func clampIndexes(start, stop, length int64) (first, count int64) {
 	return start, stop - start + 1
 }
 
-// requireScore accepts a number beyond the range of a float64 only as a bound.
+// requireScore accepts a number beyond the range of a float64 only as a bound, and so an empty text, which is 0.
 func (c *call) requireScore(text []byte, isBound bool) float64 {
+	if isBound && len(text) == 0 {
+		return 0
+	}
 	score, err := strconv.ParseFloat(string(text), 64)
 	errInvalid := errNotFloat
 	if isBound {
 		errInvalid = errScoreBound
 	}
-	c.failUnless((err == nil || isBound && math.IsInf(score, 0)) && !math.IsNaN(score) && !bytes.ContainsRune(text, '_'), errInvalid)
+	firstSignificant := bytes.IndexAny(text, "123456789eE")
+	hasUnderflow := score == 0 && firstSignificant >= 0 && text[firstSignificant] <= '9'
+	isInRange := err == nil && !hasUnderflow
+	c.failUnless((isInRange || isBound && !errors.Is(err, strconv.ErrSyntax)) && !math.IsNaN(score) && !bytes.ContainsAny(text, "_xX"), errInvalid)
 	return score
 }
 
@@ -106,6 +112,8 @@ func formatScore(output []byte, score float64) []byte {
 		return append(output, "inf"...)
 	case math.IsInf(score, -1):
 		return append(output, "-inf"...)
+	case score == 0 && math.Signbit(score):
+		return append(output, "-0"...)
 	case score == math.Trunc(score) && math.Abs(score) <= 1<<62:
 		return strconv.AppendInt(output, int64(score), 10)
 	}
@@ -142,8 +150,13 @@ func isInCounterRange(number *big.Float) bool {
 func (c *call) requireCounter(text []byte, errInvalid error) *big.Float {
 	if c.failUnless(len(text) < maxCounterTextSize, errInvalid) {
 		c.transaction.CountRead(len(text)*3/bitsPerRead, 0)
-		number, _, err := big.ParseFloat(string(text), 10, counterPrecision, big.ToNearestEven)
-		if c.failUnless(err == nil && isInCounterRange(number), errInvalid) {
+		// As in C, only a hexadecimal number has a binary exponent. The base 0 reads its prefix.
+		base, forbidden := 10, "pP"
+		if bytes.ContainsAny(text, "xX") {
+			base, forbidden = 0, "_"
+		}
+		number, _, err := big.ParseFloat(string(text), base, counterPrecision, big.ToNearestEven)
+		if c.failUnless(err == nil && !bytes.ContainsAny(text, forbidden) && isInCounterRange(number), errInvalid) {
 			return number
 		}
 	}

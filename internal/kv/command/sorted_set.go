@@ -93,7 +93,7 @@ func newSortedAdd(defaults addOptions) func(*call) {
 			if isFound {
 				previous = decodeScore(stored)
 			}
-			if options.increments {
+			if options.increments && isFound {
 				score += previous
 			}
 			isSkipped := isFound && options.onlyNew || !isFound && options.onlyExisting || !c.failUnless(!math.IsNaN(score), errScoreIsNaN) ||
@@ -113,8 +113,11 @@ func newSortedAdd(defaults addOptions) func(*call) {
 			if !isSkipped && assignment != 0 {
 				key.SetElementAssignment(c.encodeMember(pairs[1]), assignment)
 			}
-			if options.increments {
-				c.appendStoredScore(binary.BigEndian.AppendUint64(nil, encodeScore(score)), !isSkipped)
+			if options.increments && isSkipped {
+				c.appendStoredScore(nil, false)
+				return
+			} else if options.increments {
+				c.appendScore(score) // Unlike a stored score, it can be -0.
 				return
 			}
 		}
