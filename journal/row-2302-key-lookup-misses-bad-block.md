@@ -11,9 +11,11 @@ The tool counts a partition as read only if the leader lists it, which also hold
 
 Reading only the listed keys would cost less, but needs the client credential, which a reader lacks, or a new message that covers collections.
 
-**Open.** An approved match still stands after a repair or a replay, and its line now says so. The metadata has no record of a replay. For repairs, f9306d19 omitted the ranges whose approval
-had ended without a deletion, once the lookup had read the tables. That passed in the simulation, and was reverted: the promise check requires every key of an approved range to match,
-and must first learn to judge such a key by its later reads.
+**Repaired blocks.** The keys of an approved block also matched after its repair. The lookup now omits a range whose approval has ended without a deletion, once it has read the tables and found no lost block.
+f9306d19 had done that, and was reverted, because the promise check required every key of an approved range to match. It still does for a pending report. After the approval it does for each range in which its own reads show a deletion.
+
+**Replayed writes.** Their receipts still match. That is true: the approval has lost the write with that receipt, and the replay has made another. Its line says "unless repaired or replayed since", and `quarantine replay --all --dry-run`
+tells which writes are still missing. The metadata has no record of a replay, and none was added.
 
 **Tests.** `TestKeyLookupFindsABlockThatNoReadHasMet`, `TestKeyLookupClearsARepairedBlockAndKeepsADeletedOne` and `TestKeyLookupIsIncompleteWithoutTables`.
 

@@ -112,4 +112,6 @@ func (g *EventGroup) Add(other EventGroup) {
 type Approval struct {
 	Partition model.PartitionID `json:"partition"`
 	Event
+	// EndedRanges lists those of Loss.KeyRanges whose approval has ended without a deletion: the block was repaired, or has a new report.
+	EndedRanges []KeyRange `json:"ended_ranges,omitempty"`
 }

@@ -109,7 +109,7 @@ func TestCheckerRejectsWrongLookups(t *testing.T) {
 		r := newValidRecord()
 		r.Lookups = []keyLookup{{r.Approvals, map[string]lookupResult{
 			"key": {AtRisk: true, Match: "partition", ToTime: r.Start.Add(57)}, keptReceipt: {}, lostReceipt: {AtRisk: true, Match: "receipt"},
-		}}}
+		}, false}}
 		return r
 	}, []doctoredRecord{
 		{"lost receipt", "lost_receipt_called_safe", setResult(lostReceipt, lookupResult{})},

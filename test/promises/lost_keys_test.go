@@ -25,6 +25,8 @@ type lookupResult struct {
 type keyLookup struct {
 	Approvals []approval
 	Results   map[string]lookupResult
+	// IsPending is set if the lookup precedes Approvals, so that none of their blocks can have been repaired.
+	IsPending bool
 }
 
 func formatReceiptLine(write operation) string {
@@ -62,11 +64,12 @@ func (c *cluster) lookUpApprovedKeys() {
 		partitions = append(partitions, approved.Partition)
 	}
 	if len(partitions) > 0 {
-		c.record.Lookups = append(c.record.Lookups, keyLookup{approvals, c.lookUpKeys(partitions...)})
+		c.record.Lookups = append(c.record.Lookups, keyLookup{approvals, c.lookUpKeys(partitions...), false})
 	}
 }
 
 func checkLookup(r *record, lookup keyLookup) []violation {
+	deleted := listDeletedRanges(r, lookup)
 	for _, write := range r.Operations {
 		if write.Receipt == nil {
 			continue
@@ -78,7 +81,7 @@ func checkLookup(r *record, lookup keyLookup) []violation {
 		byKey, partition := lookup.Results[write.Key], write.Receipt.Partition
 		coversWrite := func(a approval) bool { return a.Partition == partition && a.coversWrite(write) }
 		isLost := slices.ContainsFunc(lookup.Approvals, coversWrite)
-		isInLostBlock := slices.ContainsFunc(lookup.Approvals, func(a approval) bool { return a.Partition == partition && a.coversKey(write.Key) })
+		isInLostBlock := slices.ContainsFunc(deleted[partition], func(keys keyRange) bool { return keys.containsKey(write.Key) })
 		kind := ""
 		switch {
 		case isLost && !byReceipt.AtRisk:
@@ -145,7 +148,7 @@ var replayCases = []replayCase{
 	{lost: "SET lost PX 1"},
 	{kept: "SET kept", lost: "SET lost", afterApproval: "SET later", expected: "later"},
 	{kept: "SET kept", lost: "SET lost", afterApproval: "SET kept", expected: "kept"},
-	{kept: "SET kept", lost: "SET lost", afterApproval: "EXPIRE 3600", expected: "kept"},
+	{kept: "SET kept", lost: "SET lost", afterApproval: "EXPIRE 3600", expected: "lost"},
 	{kept: "SET kept", lost: "DEL", afterApproval: "SET later", expected: "later"},
 	{kept: "SET kept", lost: "SET lost", afterApproval: "DEL"},
 	{kept: "SET kept", lost: "SET lost", afterApproval: "DELIFEQ kept"},

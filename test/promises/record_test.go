@@ -42,6 +42,10 @@ type position struct{ Ballot, Decree uint64 }
 // keyRange includes both ends. An empty End means no upper bound.
 type keyRange struct{ Start, End string }
 
+func (r keyRange) containsKey(key string) bool {
+	return r.Start <= key && (r.End == "" || key <= r.End)
+}
+
 type decreeRange struct{ First, Last uint64 }
 
 type lossReport struct {
@@ -69,7 +73,7 @@ type approval struct {
 
 // coversKey reports whether key is in the range of a lost block.
 func (a approval) coversKey(key string) bool {
-	return slices.ContainsFunc(a.Loss.KeyRanges, func(keys keyRange) bool { return keys.Start <= key && (keys.End == "" || key <= keys.End) })
+	return slices.ContainsFunc(a.Loss.KeyRanges, func(keys keyRange) bool { return keys.containsKey(key) })
 }
 
 func (a approval) coversWrite(write operation) bool {

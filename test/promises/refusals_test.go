@@ -81,7 +81,7 @@ func (c *cluster) approveLoss(id uint64, loss lossReport) int {
 		approved := approval{Partition: id, Call: call, Return: c.getTime(), Loss: loss}
 		c.record.Approvals = append(c.record.Approvals, approved)
 		if results != nil {
-			c.record.Lookups = append(c.record.Lookups, keyLookup{[]approval{approved}, results})
+			c.record.Lookups = append(c.record.Lookups, keyLookup{[]approval{approved}, results, true})
 		}
 	}
 	return exitCode

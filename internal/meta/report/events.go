@@ -1,6 +1,7 @@
 package report
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
@@ -53,6 +54,7 @@ func (r Reporter) ListEvents(query api.EventQuery) api.EventPage {
 			}
 			if event.Kind == metastate.EventApproval {
 				approval := api.Approval{Partition: partition, Event: r.describeEvent(partition, event)}
+				approval.EndedRanges = listEndedRanges(r.source.GetState().Partitions[partition].Record, event)
 				if page.Approvals = append(page.Approvals, approval); approval.Loss != nil {
 					eventCount += len(approval.Loss.OwnBallots) + len(approval.Loss.OmittedBallots)
 				}
@@ -68,4 +70,12 @@ func (r Reporter) ListEvents(query api.EventQuery) api.EventPage {
 		}
 	}
 	return page
+}
+
+// listEndedRanges returns api.Approval.EndedRanges. A record keeps each deleted block, and a summary does not name its blocks.
+func listEndedRanges(record *model.Record, approval *metastate.Event) []api.KeyRange {
+	if approval.Loss == nil || record == nil || record.Rebuilt || approval.CountSummarizedBlocks() > 0 {
+		return nil
+	}
+	return DescribeBlocks(slices.DeleteFunc(slices.Clone(approval.Loss.Blocks), record.IsAccepted))
 }

@@ -99,9 +99,32 @@ func NewLossIndex(diagnosis *api.Diagnosis, approvals []api.Approval) LossIndex 
 		index[partition] = append(index[partition], indexedLoss{Loss: api.Loss{Tables: tables}})
 	}
 	for _, approval := range approvals {
-		index[approval.Partition] = append(index[approval.Partition], indexedLoss{Loss: *approval.Loss, isApproved: true})
+		loss := *approval.Loss
+		if len(approval.EndedRanges) > 0 && isKnownIntact(diagnosis, approval.Partition) {
+			loss.KeyRanges = omitBlocks(loss.KeyRanges, approval.EndedRanges)
+		}
+		index[approval.Partition] = append(index[approval.Partition], indexedLoss{Loss: loss, isApproved: true})
 	}
 	return index
+}
+
+// isKnownIntact reports whether partition serves, has been read, and has no lost block, which may be approved.
+func isKnownIntact(diagnosis *api.Diagnosis, partition model.PartitionID) bool {
+	return len(diagnosis.ListUnreadPartitions([]model.PartitionID{partition})) == 0 &&
+		!slices.ContainsFunc(diagnosis.Partitions, func(listed api.PartitionDiagnosis) bool { return listed.ID == partition })
+}
+
+// omitBlocks returns the ranges whose blocks omitted lacks.
+func omitBlocks(ranges, omitted []api.KeyRange) []api.KeyRange {
+	type blockID struct {
+		file  string
+		index int64
+	}
+	isOmitted := map[blockID]bool{}
+	for _, keys := range omitted {
+		isOmitted[blockID{keys.File, keys.Block}] = true
+	}
+	return slices.DeleteFunc(slices.Clone(ranges), func(keys api.KeyRange) bool { return isOmitted[blockID{keys.File, keys.Block}] })
 }
 
 // AddMissingReports puts every write at risk that the reports may have covered.

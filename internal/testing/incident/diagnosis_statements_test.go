@@ -10,7 +10,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -57,7 +56,7 @@ func TestKeyLookupClearsARepairedBlockAndKeepsADeletedOne(t *testing.T) {
 		require.Empty(s.t, s.diagnoseCluster().Partitions)
 		if atRiskCount := s.lookUpAndReadKeys(writes); isRepaired {
 			s.requireValues(writes...)
-			knownbug.ExpectSymptom(s.t, 2302, atRiskCount > 0, "the keys of an approved block count as at risk after its repair")
+			require.Zero(s.t, atRiskCount)
 		} else {
 			require.Positive(s.t, atRiskCount)
 		}
