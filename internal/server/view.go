@@ -60,6 +60,7 @@ func (s *metaServer) observeMembers() {
 		if peer := s.member.GetPeerContact(member.Name); member.Name != s.name {
 			contact = meta.MemberContact{HeardAt: now - time.Since(peer.HeardAt), CurrentAt: now - time.Since(peer.CurrentAt)}
 		}
+		contact.IsBeingReplaced = s.member.IsBeingReplaced(member.Name)
 		s.service.SetMemberContact(member.Name, contact)
 	}
 }

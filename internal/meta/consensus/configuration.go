@@ -221,11 +221,16 @@ func (c configuration) findMember(name string) (member server, found bool) {
 // ListMembers returns the last applied configuration in the order of the names, and the index of its entry. isStored is
 // false for the founders.
 func (m *Member) ListMembers() (members []model.MetaMember, index uint64, isStored bool) {
+	applied := m.getAppliedConfiguration()
+	return m.describeMembers(applied), applied.Index, applied.isStored()
+}
+
+func (m *Member) getAppliedConfiguration() configuration {
 	applied := m.snapshots.getConfiguration()
 	if stored := m.machine.configuration.Load(); stored != nil && stored.Index > applied.Index {
 		applied = *stored
 	}
-	return m.describeMembers(applied), applied.Index, applied.isStored()
+	return applied
 }
 
 func (m *Member) describeMembers(current configuration) (members []model.MetaMember) {

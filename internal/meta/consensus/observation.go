@@ -86,6 +86,20 @@ func (m *Member) GetPeerContact(name string) PeerContact {
 	return m.getContact(peer.ID)
 }
 
+// IsBeingReplaced reports whether the named member has, or is about to have, a second voter. A count of names then
+// understates the quorum. A follower may still use the applied configuration, so that counts too.
+func (m *Member) IsBeingReplaced(name string) bool {
+	isAnswering := func(id string) bool { return time.Since(m.getContact(id).HeardAt) < rpcTimeout }
+	return m.getConfiguration().hasSecondVoter(name, isAnswering) || m.getAppliedConfiguration().hasSecondVoter(name, isAnswering)
+}
+
+// hasSecondVoter reports whether c has a voter with name, and another with that name which votes, or is joining and answers.
+func (c configuration) hasSecondVoter(name string, isAnswering func(id string) bool) bool {
+	return len(c.selectServers(func(element server) bool {
+		return element.getName() == name && (element.IsVoter || element.IsJoining && isAnswering(element.ID))
+	})) > 1
+}
+
 func (m *Member) getContact(id string) PeerContact {
 	m.contacts.mutex.Lock()
 	defer m.contacts.mutex.Unlock()

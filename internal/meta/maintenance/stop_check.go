@@ -101,9 +101,10 @@ func (h *Handler) CheckStop(targets []string, answer func(api.StopCheck, error))
 // checkMemberStop is checkNodeStop of nodes, and also requires a quorum of current voters without the members stopped.
 func (h *Handler) checkMemberStop(nodes, stopped []string, done func(api.StopCheck, error)) {
 	startedAt := h.Driver.Now()
+	isBeingReplaced := func(member model.MetaMember) bool { return h.registry.GetMemberContacts()[member.Name].IsBeingReplaced }
 	listUnconfirmed := func() (names []string) {
 		for _, member := range h.File.ListVoters() {
-			if !slices.Contains(stopped, member.Name) && h.registry.GetMemberContacts()[member.Name].CurrentAt < startedAt {
+			if !slices.Contains(stopped, member.Name) && h.registry.GetMemberContacts()[member.Name].CurrentAt < startedAt || isBeingReplaced(member) {
 				names = append(names, member.Name)
 			}
 		}
@@ -111,7 +112,8 @@ func (h *Handler) checkMemberStop(nodes, stopped []string, done func(api.StopChe
 	}
 	keepsQuorum := func() bool {
 		running := slices.DeleteFunc(h.File.ListVoters(), func(member model.MetaMember) bool { return slices.Contains(stopped, member.Name) })
-		return len(running)-len(listUnconfirmed()) >= h.File.GetQuorumSize()
+		// The former disk of a member that is being replaced is one more voter, which does not answer.
+		return len(running)-len(listUnconfirmed()) >= h.File.GetQuorumSize() && !slices.ContainsFunc(h.File.ListVoters(), isBeingReplaced)
 	}
 	h.operations.StartOperation(members.MemberSilenceTimeout, &operation.Operation{
 		IsComplete: func() bool { return keepsQuorum() || len(listUnconfirmed()) == 0 },

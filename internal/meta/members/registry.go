@@ -32,6 +32,8 @@ func (r *Registry) GetMemberContacts() map[string]Contact   { return r.memberCon
 // Contact tells, on the driver's clock, when a member last answered the leader, and last held every committed entry.
 type Contact struct {
 	HeardAt, CurrentAt time.Duration
+	// IsBeingReplaced is set while a new disk succeeds the member's former one, and both may count toward the quorum.
+	IsBeingReplaced bool
 	// returnedAt is when the member last answered after a silence.
 	returnedAt time.Duration
 }

@@ -154,6 +154,11 @@ func (c *Cluster) SkipBallots(ballotCount model.Ballot) {
 // SetMemberFile replaces the cluster file that later leaders start with.
 func (c *Cluster) SetMemberFile(file *config.Cluster) { c.meta.file = file }
 
+// SetMemberContact tells the present leader what consensus knows of the named member.
+func (c *Cluster) SetMemberContact(name string, contact meta.MemberContact) {
+	c.meta.leader.service.SetMemberContact(name, contact)
+}
+
 // PauseLeader freezes the leader for duration.
 func (c *Cluster) PauseLeader(duration time.Duration) {
 	if leader := c.meta.leader; leader != nil {

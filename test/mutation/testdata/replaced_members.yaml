@@ -4,3 +4,9 @@
   replacement: 'if err == nil ||'
   package: meta/consensus
   test: TestMajorityMovesWhileItsImagesAnswerAtTheStoredAddresses
+- name: no_member_stops_beside_a_second_voter
+  file: meta/maintenance/stop_check.go
+  text: ' && !slices.ContainsFunc(h.File.ListVoters(), isBeingReplaced)'
+  replacement: ''
+  package: testing/incident
+  test: TestNoMemberMayStopWhileADiskSucceedsAnother
