@@ -21,7 +21,7 @@ func (s *Surveyor) CompleteLoss(record *model.Record, decision *recovery.Decisio
 		return nil
 	}
 	loss := metastate.StoredLoss(*decision.Loss)
-	if loss.FromTime == 0 {
+	if loss.FromTime == 0 && s.State.Definition.GetRestoreSource() == nil { // The writes of a source precede every event.
 		if history := s.State.Partitions[record.Partition].GetEvents(); len(history) > 0 && history[0].Epoch <= 2 {
 			loss.FromTime = history[0].Time // The partition was first opened then.
 		}

@@ -166,7 +166,7 @@ func (l *Loss) reportKnownKeys(record *model.Record, decision *Decision, marked 
 			continue
 		}
 		if decrees = append(decrees, known.Decree); !known.IsNoWrite {
-			l.Keys = append(l.Keys, known.Key)
+			l.Keys, l.LikelyLast = append(l.Keys, known.Key), max(l.LikelyLast, known.Decree)
 		}
 	}
 	slices.SortFunc(l.Keys, bytes.Compare)
