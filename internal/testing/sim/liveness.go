@@ -20,6 +20,7 @@ func (s *schedule) endFaults(wait func()) {
 	s.tracef("the faults end")
 	if s.wallClocks.worst == history.ManyClocksWrong {
 		s.synchronizeWallClocks()
+		s.confirmClockJumpsRepeatedly()
 	}
 	s.Filter = nil
 	s.Heal()
@@ -54,9 +55,6 @@ func (s *schedule) checkLiveness() error {
 		}
 		if s.GetState().Policy.Paused {
 			_, _ = s.SetRebuild(api.RebuildChange{Paused: new(false)})
-		}
-		if s.wallClocks.worst == history.ManyClocksWrong && s.HasClockJump() { // No schedule corrects a jump of all clocks.
-			_, _ = s.ConfirmClockJump(s.wallClocks.offset)
 		}
 		if s.options.Manual {
 			_, _ = s.Recover()

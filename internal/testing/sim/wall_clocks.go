@@ -74,7 +74,20 @@ func (c *Cluster) HasClockJump() bool {
 
 // ConfirmClockJump is `salvor clock confirm` on a machine whose clock is wrong by clockError.
 func (c *Cluster) ConfirmClockJump(clockError time.Duration) (api.ClockJump, error) {
-	return RunCommand(c, func(leader *meta.Leader, done func(api.ClockJump, error)) {
+	return RunCommand(c, c.newClockConfirmation(clockError))
+}
+
+func (c *Cluster) newClockConfirmation(clockError time.Duration) func(*meta.Leader, func(api.ClockJump, error)) {
+	return func(leader *meta.Leader, done func(api.ClockJump, error)) {
 		done(leader.ConfirmClockJump(time.Unix(0, c.GetTrueWallTime()).Add(clockError)))
-	})
+	}
+}
+
+// confirmClockJumpsRepeatedly answers the alarm of a jump of all clocks, which no schedule corrects. A new leader raises it only once
+// the clocks have agreed, which may be after the partitions are healthy.
+func (c *Cluster) confirmClockJumpsRepeatedly() {
+	if c.HasClockJump() {
+		StartCommand(c, c.newClockConfirmation(c.wallClocks.offset), func(api.ClockJump, error) {})
+	}
+	c.After(200*time.Millisecond, c.confirmClockJumpsRepeatedly)
 }
