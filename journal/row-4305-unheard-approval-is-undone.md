@@ -10,4 +10,5 @@ wiped, and the metadata was lost again. The forced rebuild kept the intact copy 
 **A proven rebuild** does the same from nine nodes, if the approval was never confirmed and its lone reader is unheard. Refusing reads until the confirmation would fix that case. It was not done, because
 a partition with one live replica must serve reads, also when too few nodes run to confirm anything.
 
-**Test.** `TestRebuildThatHearsOfNoApprovalKeepsItsLostWrites` marks both. The history checker has no exception for it, so seed 987 still fails until the schedules change.
+**Test.** `TestRebuildThatHearsOfNoApprovalKeepsItsLostWrites` marks both. The history checker has no exception for it, so seed 987 failed on the build that was examined.
+In 10,000 schedules on a later build, only seed 3501 failed, in which both holders of a confirmed approval were wiped.

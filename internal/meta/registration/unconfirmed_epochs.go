@@ -68,11 +68,19 @@ func (r *Registrar) checkUnconfirmedEpochs() (mayPass bool) {
 	} else if index := slices.IndexFunc(r.State.Partitions, r.dependsOnUnconfirmedDisks); index >= 0 {
 		obstacle = fmt.Sprintf("partition %d has no witness without that disk", index)
 	}
-	if obstacle != "" && r.Now()-r.unconfirmedSince[holders[0]] >= r.GetDefinition().Settings.IsolationTimeout {
-		r.haltService(holders[0], &model.LogContradiction{HigherEpoch: r.promises[holders[0]]})
-		r.proposals.Next.Rollback += "; " + obstacle
+	if obstacle == "" {
+		return true
 	}
-	return obstacle == ""
+	name := holders[0]
+	alarm := fmt.Sprintf("the node has entries of service epoch %v, from a `salvor meta rebuild --force` that may have replaced these members; %s. "+
+		"No node gets a lease meanwhile, and the service halts after the isolation timeout", r.promises[name], obstacle)
+	if r.Now()-r.unconfirmedSince[name] >= r.GetDefinition().Settings.IsolationTimeout {
+		r.haltService(name, &model.LogContradiction{HigherEpoch: r.promises[name]})
+		r.proposals.Next.Rollback += "; " + obstacle
+	} else if node, isKnown := r.FindNodeID(name); isKnown && r.GetRefusalAlarm(node) != alarm {
+		r.raiseRefusalAlarm(name, alarm)
+	}
+	return false
 }
 
 // dependsOnUnconfirmedDisks reports whether a node in unconfirmedSince is in the write set of partition, and no other one is a witness.

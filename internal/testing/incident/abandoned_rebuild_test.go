@@ -92,6 +92,7 @@ func TestUnconfirmedEpochAwaitsEveryPossibleHolder(t *testing.T) {
 		s.b.Start()
 		s.listNodesExcept(s.a, s.b, s.c, late)[0].Start()
 		s.requireNever(s.Config.Settings.IsolationTimeout/2, "a lease or a halt", func() bool { return s.a.HasLease() || s.IsHalted() })
+		require.Regexp(s.t, getName(late)+" may have confirmed it, and did not answer", s.listAlarms())
 		if !returns {
 			s.waitUntil("the service halts", s.IsHalted)
 			require.Contains(s.t, s.GetState().Rollback, getName(late)+" may have confirmed it")
