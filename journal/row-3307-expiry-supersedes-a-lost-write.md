@@ -19,7 +19,7 @@ expiries need no review. A lost expiry that nothing has replaced is applied unle
 | A marker record beside the key | Not built. A blind `SET` cannot remove it, so each increment would write two records, and the markers of deleted counters would stay |
 | The decrees in every partition, also without an approval | Not built. Every plain `EXPIRE` would become a transaction entry. It would decide the writes that precede the approval of a contradiction, whose strings and numbers are `undecidable` instead |
 
-**Limits.** A write before cluster version 5 counts as an assignment. So does, for the expiry alone, a write between a contradiction's loss and its approval.
+**Limits.** A write before cluster version 5 counts as an assignment. A write between a contradiction's loss and its approval supersedes a lost expiry that would have removed the key earlier.
 
 **Tests.** `TestOnlyAnAssignmentSupersedesALostWrite`, and `TestReplayWithoutAReviewLeavesTheStateOfAHistoryWithoutALoss`, which passed 40,000 random cases. The mutants are in `replay_inheritance.yaml`.
 

@@ -40,12 +40,17 @@ func (r *replayRun) hasInheritedValue(key *replayedKey, change *command.Change) 
 	switch {
 	case !target.Exists || assignment.HasFlag(model.AssignmentIsRemoval) && change.IsRemoval():
 		return false
-	case r.Since < assignment.GetDecree() && assignment.GetDecree() <= r.ContinuedThrough && mayBeComputed(key.Type, &target):
+	case r.mayLackInheritance(assignment) && mayBeComputed(key.Type, &target):
 		return true
 	default: // The entries that follow a damaged one have built on that.
 		return target.Inheritance.Value != 0 &&
 			(mayPrecede(assignment, min(r.Since, r.Decree-1)) || r.repeatsEarlierWrite(key, assignment.GetDecree(), r.Decree))
 	}
+}
+
+// mayLackInheritance reports whether assignment may be a later write that has not recorded what it has kept.
+func (r *replayRun) mayLackInheritance(assignment model.Assignment) bool {
+	return r.Since < assignment.GetDecree() && assignment.GetDecree() <= r.ContinuedThrough
 }
 
 // mayBeComputed reports whether a command can have derived target, which is a key of keyType or its element, from an earlier value.
@@ -75,6 +80,14 @@ func (r *replayRun) lacksLostExpiry(key *replayedKey) bool {
 	return !key.hasLaterExpiry && !r.hasLostExpiryPassed(key)
 }
 
+// expiresBeforeLostExpiry reports whether key has been removed, or will be, while the lost transaction would have kept it.
+func (r *replayRun) expiresBeforeLostExpiry(key *replayedKey) bool {
+	if !key.Exists {
+		return !r.hasLostExpiryPassed(key)
+	}
+	return key.ExpiresAt != 0 && (key.lostExpiry == 0 || key.ExpiresAt < key.lostExpiry)
+}
+
 func (r *replayRun) hasLostExpiryPassed(key *replayedKey) bool {
 	return key.lostExpiry != 0 && r.source.HasPassed(key.lostExpiry)
 }
@@ -84,6 +97,8 @@ func (r *replayRun) checkExpiry(key *replayedKey) model.ReplayResult {
 	switch assignment := key.GetAssignments().Expiry; {
 	case key.isUnchanged && !key.hasLaterExpiry:
 		return model.ReplayApplied
+	case !key.isSkipped && r.mayLackInheritance(assignment) && r.expiresBeforeLostExpiry(key):
+		return model.ReplayInheritedExpiry
 	case key.isSkipped || !r.lacksLostExpiry(key):
 		return model.ReplayOverwritten
 	case !key.Exists || r.hasLostExpiryPassed(key) || assignment.HasFlag(model.AssignmentIsBound) && assignment.GetDecree() > r.Since:

@@ -123,13 +123,13 @@ func TestLostExpiryBetweenTwoApprovalsSupersedesNoAssignment(t *testing.T) {
 func TestWriteBeforeTheApprovalOfAContradictionMayBuildOnAnOlderValue(t *testing.T) {
 	p := newTestPartition(t)
 	defer p.cluster.Close()
-	p.runScript("SET k old, HSET h n 500 status old, SET assigned old")
-	loss := p.loseWrites("SET k new, HSET h n 0, HSET h status new, SET assigned new", false)
+	p.runScript("SET k old, HSET h n 500 status old, SET assigned old, RPUSH a x; PEXPIREAT a 5000, RPUSH b x")
+	loss := p.loseWrites("SET k new, HSET h n 0, HSET h status new, SET assigned new, PERSIST a, PEXPIREAT b 5000", false)
 	p.lossMark = 0
-	p.runScript("PEXPIREAT k 9000, HINCRBY h n 1, HSET h status last")
+	p.runScript("PEXPIREAT k 9000, HINCRBY h n 1, HSET h status last, RPUSH a y, PEXPIREAT b 9000")
 	p.lossMark, loss.LastBallot, loss.BestCopy.Decree = 1, lastBallot, p.lastDecree
 	p.runScript("SET assigned last")
-	require.Equal(t, "undecidable undecidable changed_since changed_since", p.replayItems(Options{}))
+	require.Equal(t, "undecidable undecidable changed_since changed_since undecidable changed_since", p.replayItems(Options{}))
 }
 
 // The reference runs the lost writes, and then each later write that has had an effect.

@@ -76,3 +76,9 @@
   replacement: 'return false &&'
   package: operator/replay
   test: TestLostExpiryBetweenTwoApprovalsSupersedesNoAssignment
+- name: write_before_a_contradiction_may_keep_an_expiry
+  file: kv/replay_inheritance.go
+  text: '&& r.expiresBeforeLostExpiry(key):'
+  replacement: '&& false:'
+  package: operator/replay
+  test: TestWriteBeforeTheApprovalOfAContradictionMayBuildOnAnOlderValue
