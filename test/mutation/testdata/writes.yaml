@@ -74,14 +74,14 @@
 - name: write_approval_before_next_entry
   file: node/receipts/receipts.go
   text: 'if record.LostThrough > last {'
-  replacement: 'if false {'
+  replacement: 'if record.LostThrough > last && false {'
   package: testing/incident
   test: TestIncident56WriteThatAnApprovalMayHaveLostEndsUnknown
   simulation: caught
 - name: write_approval_in_log
   file: node/receipts/receipts.go
   text: 'x.horizon = coverApprovedLoss(record, x.horizon, entry)'
-  replacement: ''
+  replacement: '_ = record'
   package: testing/incident
   test: TestIncident56WriteThatAnApprovalMayHaveLostEndsUnknown
 - name: write_approval_in_checkpoint
