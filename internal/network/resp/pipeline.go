@@ -70,6 +70,8 @@ type pipeline struct {
 
 	output   []byte
 	flushing bool
+	// writingBytes is the size of the replies that the running write has taken from output.
+	writingBytes int
 	// spareOutput is the buffer of the last write, if that was small.
 	spareOutput []byte
 	// lingerTimer is nil until its first use, and runs while isLingering is set.
@@ -133,7 +135,7 @@ func (p *pipeline) waitForCapacity() bool {
 
 // hasCapacity requires the mutex.
 func (p *pipeline) hasCapacity() bool {
-	unansweredBytes := p.memory.heldBytes.Load() - int64(p.transactionBytes+len(p.output))
+	unansweredBytes := p.memory.heldBytes.Load() - int64(p.transactionBytes+len(p.output)+p.writingBytes)
 	return p.commandCount < maxPipelineLength && (p.head == nil || unansweredBytes < maxUnansweredBytes) &&
 		(!p.memory.isFull() || p.memory.heldBytes.Load() == int64(p.transactionBytes))
 }

@@ -51,7 +51,7 @@ func (p *pipeline) flushOutput() {
 	p.finishWrite(nil, err)
 	for isFirst := true; len(p.output) > 0 && !p.corked && (isFirst || !p.isLingering); isFirst = false {
 		output := p.output
-		p.output, p.spareOutput = p.spareOutput, nil
+		p.output, p.spareOutput, p.writingBytes = p.spareOutput, nil, len(output)
 		p.mutex.Unlock()
 		err := p.writeOutput(output)
 		p.mutex.Lock()
@@ -65,7 +65,7 @@ func (p *pipeline) flushWithoutWaiting() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if output := p.output; len(output) <= lingerSize && !p.corked {
-		p.output, p.spareOutput = p.spareOutput, nil
+		p.output, p.spareOutput, p.writingBytes = p.spareOutput, nil, len(output)
 		p.mutex.Unlock()
 		_, err := p.socket.Write(output)
 		p.mutex.Lock()
@@ -85,6 +85,7 @@ func (p *pipeline) finishWrite(output []byte, err error) {
 		p.spareOutput = output[:0]
 	}
 	p.memory.addBytes(-len(output))
+	p.writingBytes -= len(output)
 	p.progress.Signal()
 }
 

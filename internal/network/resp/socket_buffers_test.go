@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"net"
 	"os"
 	"testing"
 
@@ -40,7 +41,22 @@ func TestPipelineStopsReadingAtItsLimitOfUnansweredBytes(t *testing.T) {
 	p := newPipeline(f.server, socket, socket)
 	p.memory.addBytes(maxUnansweredBytes)
 	defer p.memory.addBytes(-maxUnansweredBytes)
-	require.True(t, p.hasCapacity(), "only replies that the client has yet to read")
+	require.True(t, p.hasCapacity(), "no command is unanswered")
 	p.appendCommand(&command{})
 	require.False(t, p.hasCapacity())
+}
+
+func TestUnreadRepliesAreNoUnansweredCommands(t *testing.T) {
+	f := startFixture(t)
+	_, socket := f.connectSocket()
+	blocked, reader := net.Pipe()
+	defer reader.Close()
+	p := newPipeline(f.server, blocked, socket)
+	p.addReply(&command{}, make([]byte, 2*maxUnansweredBytes))
+	_, err := reader.Read(make([]byte, 1)) // The write has begun, and cannot end.
+	require.NoError(t, err)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.appendCommand(&command{pendingKeyCount: 1})
+	require.True(t, p.hasCapacity())
 }

@@ -34,3 +34,9 @@
   replacement: ''
   package: network/router
   test: TestNodeThatDelaysAReadIsProbedWithoutALeader
+- name: unread_replies_are_no_unanswered_commands
+  file: network/resp/pipeline.go
+  text: '+p.writingBytes)'
+  replacement: ')'
+  package: network/resp
+  test: TestUnreadRepliesAreNoUnansweredCommands
