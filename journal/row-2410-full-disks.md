@@ -24,7 +24,7 @@ In 11 of those 12 runs, `SET` worked 6 to 9 s after the deletes. In the other th
 
 | Cause | Fix |
 | --- | --- |
-| The rule for values looked only at the primary's disk, and only while a merge ran | Each `Ack` has the follower's free space. The rule also applies whenever two members lack the space |
+| The rule for values looked only at the primary's disk, and only while a merge ran | Each `Ack` has the follower's free space. The rule also applies whenever two members lack the space. Meanwhile the primary probes its followers, or their last report would stand for 10 s |
 | Its estimate omitted the rest of the running merge once flushes had overtaken that, and the margin of the last steps | Both count |
 | With less free space than the newer runs, no full merge could finish | A merge then takes only the oldest runs that fit. That equals a full merge which began before the other runs were flushed, so it adds no state. The next one has less to store twice |
 | A usual step that a follower had no space for was offered for ever, without the later deletes | An `Ack` names the offer that it declines, and the merge starts again after the next flush. So does one for which the primary has no space |

@@ -48,5 +48,11 @@ func (s *Scheduler) IsMergeOutrun(unflushedSize int64) bool {
 	if s.compaction != nil && (s.compaction.isOffered() || s.env.Tables.IsMerging()) {
 		isOutrun = isOutrun || !s.env.Tables.HasSpaceForGrowth(growth, state.size)
 	}
-	return isOutrun && s.env.Now() < state.seenAt+maxBacklogWait
+	if isOutrun = isOutrun && s.env.Now() < state.seenAt+maxBacklogWait; isOutrun {
+		s.merges.awaitsSpaceUntil = s.env.Now() + time.Second
+	}
+	return isOutrun
 }
+
+// AwaitsSpace reports whether IsMergeOutrun has just refused a value. The followers then get no entry, and report their space only if they are probed.
+func (s *Scheduler) AwaitsSpace(now time.Duration) bool { return now < s.merges.awaitsSpaceUntil }

@@ -25,6 +25,8 @@ type mergeState struct {
 	rewrites         rewriteState
 	backlog          backlogState
 	pins             []pin
+	// awaitsSpaceUntil is the end of AwaitsSpace.
+	awaitsSpaceUntil time.Duration
 	// nearlyFullUntil is nearlyFullDuration after a member was last full.
 	nearlyFullUntil time.Duration
 	// lowSpaceUntil is when a follower's last report of low space expires.

@@ -322,6 +322,7 @@ func (r *Replica) tickPrimary(now time.Duration) {
 			probeInterval = max(component.RetryInterval, r.env.StallTimeout/probesPerStallTimeout)
 		}
 		needsProbe := now-follower.advancedAt > probeInterval || follower.isAwaited() && primary.checkpoints.IsOverdue(follower.fetched, now)
+		needsProbe = needsProbe || follower.isAwaited() && primary.checkpoints.AwaitsSpace(now)
 		if needsProbe && now-follower.probedAt > probeInterval {
 			r.sendProbe(follower)
 		} else if follower.isReplicating() && follower.sentCommitted < r.committed {

@@ -102,25 +102,28 @@ func TestDeletesOnDisksWithoutRoomForTheNewerRuns(t *testing.T) {
 	})
 }
 
-// Only the backups' disks are small, and the leader's list of full nodes does not arrive, as it comes too late for a fast writer.
+// fillBackupsUntilRefused writes until a value waits for a merge, and returns the number of keys. Only the backups' disks are small, and the
+// leader's list of full nodes does not arrive, as it comes too late for a fast writer.
+func (s *scenario) fillBackupsUntilRefused() (keyCount int) {
+	s.SetValueSize(fillingValueSize)
+	interceptMessages(s, anyAddress, anyAddress, sim.Deliver, func(assignment *wire.Assignment) bool {
+		assignment.FullNodes = nil
+		return false
+	})
+	s.b.Disk.SetFreeBytes(new(int64(2 * smallDiskSize)))
+	s.c.Disk.SetFreeBytes(new(int64(2 * smallDiskSize)))
+	for ; ; keyCount++ {
+		require.Less(s.t, keyCount, 2*maxFillingKeyCount)
+		if call := s.Request(s.a.ID, wire.OperationSet, formatFillingKey(keyCount)); !call.IsOK() {
+			require.Contains(s.t, call.Response.Detail, "its merges lag")
+			return keyCount
+		}
+	}
+}
+
 func TestValuesWaitForAMergeThatWouldLoseTheSpaceOfTheBackups(t *testing.T) {
 	runScript(t, smallDiskOptions, func(s *scenario) {
-		s.SetValueSize(fillingValueSize)
-		interceptMessages(s, anyAddress, anyAddress, sim.Deliver, func(assignment *wire.Assignment) bool {
-			assignment.FullNodes = nil
-			return false
-		})
-		s.b.Disk.SetFreeBytes(new(int64(2 * smallDiskSize)))
-		s.c.Disk.SetFreeBytes(new(int64(2 * smallDiskSize)))
-		var refusal *sim.Call
-		keyCount := 0
-		for ; refusal == nil; keyCount++ {
-			require.Less(s.t, keyCount, 2*maxFillingKeyCount)
-			if call := s.Request(s.a.ID, wire.OperationSet, formatFillingKey(keyCount)); !call.IsOK() {
-				refusal = call
-			}
-		}
-		require.Contains(s.t, refusal.Response.Detail, "its merges lag")
+		keyCount := s.fillBackupsUntilRefused()
 		freeBytes, err := s.b.Disk.FS().GetFreeBytes()
 		require.NoError(s.t, err)
 		require.Greater(s.t, freeBytes, table.GetNewerSize(s.getManifest()))
@@ -129,5 +132,24 @@ func TestValuesWaitForAMergeThatWouldLoseTheSpaceOfTheBackups(t *testing.T) {
 			s.pollUntil(time.Minute, "the key is deleted", func() bool { return s.RouteRequest(wire.OperationDelete, formatFillingKey(index)).IsOK() })
 		}
 		s.waitUntilValueIsAccepted()
+	})
+}
+
+// No entry is sent while values are refused, so no acknowledgement would report the new space.
+func TestPrimaryLearnsOfSpaceThatItsIdleBackupsGain(t *testing.T) {
+	runScript(t, smallDiskOptions, func(s *scenario) {
+		s.writeTable(400)
+		report := interceptMessages(s, anyAddress, s.a.Address(), sim.Deliver, func(batch *wire.Replication) bool {
+			for index := range batch.Acks {
+				batch.Acks[index].FreeBytes = 1
+			}
+			return len(batch.Acks) > 0
+		})
+		s.writeKey()
+		s.Run(time.Second)
+		require.NotEmpty(s.t, report.matches)
+		s.restoreNetwork()
+		require.Contains(s.t, s.Request(s.a.ID, wire.OperationSet, "new").Response.Detail, "its merges lag")
+		s.pollUntil(2*time.Second, "a value is accepted", func() bool { return s.Request(s.a.ID, wire.OperationSet, "new").IsOK() })
 	})
 }
