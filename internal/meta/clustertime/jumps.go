@@ -1,6 +1,7 @@
 package clustertime
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -47,23 +48,36 @@ func (k *Keeper) updateClocks(votes []Offset, own Offset) {
 	} else {
 		k.startTrustedClock(wall, votes)
 	}
-	if trusted.getJump() > 0 { // The part of a jump that the committed time has passed is beyond dispute.
-		trusted.offset = min(max(trusted.offset, toDuration(k.getEarlierTime())-k.Now()), wall)
+	// The part of a jump that the committed time has passed is beyond dispute. A lead that a followed step explains does not count,
+	// or each commit would admit another step.
+	if committed := toDuration(k.getEarlierTime()) - k.Now(); trusted.getJump() > 0 && committed-trusted.offset > 2*maxFollowedStep {
+		trusted.offset = min(committed, wall)
 	}
 }
 
 // startTrustedClock trusts no median of votes that all differ, unless an earlier leader has left a time.
 func (k *Keeper) startTrustedClock(wall Offset, votes []Offset) {
 	trusted := &k.trusted
-	trusted.startAt(wall, k.getRemainingJump(wall), k.Now())
+	trusted.startAt(wall, cmp.Or(k.getRemainingJump(wall), k.measureLeadOverMembers(wall)), k.Now())
 	isInherited := len(trusted.witnesses) > 0 || trusted.getJump() != 0
 	closeVotes := slices.DeleteFunc(slices.Clone(votes), func(vote Offset) bool { return (vote - wall).Abs() > Tolerance })
 	if k.clock.IsAgreed() && (isInherited || len(closeVotes) >= 2) {
 		if k.isRestart && !isInherited {
 			trusted.correctionEndsAt = k.Now() + correctionPeriod
 		}
-		trusted.isStarted, trusted.witnesses = true, nil
+		trusted.isStarted, trusted.isUnwitnessed, trusted.witnesses = true, len(trusted.witnesses) == 0, nil
 	}
+}
+
+// measureLeadOverMembers returns how far wall is ahead of the members' clocks, if those of two machines agree on another time.
+// After a restart of every node, they are the only second opinion.
+func (k *Keeper) measureLeadOverMembers(wall Offset) time.Duration {
+	if members := k.listMemberClocks(maxReadingDelay); IsDecisive(members) {
+		if lower, upper := GetMedians(members); wall < lower-maxFollowedStep || wall > upper+maxFollowedStep {
+			return wall - lower
+		}
+	}
+	return 0
 }
 
 // getRemainingJump returns the part of the stored jump that wall may still have. The rest of its distance from the committed time
@@ -122,7 +136,7 @@ func (k *Keeper) ConfirmClockJump(present time.Time) (api.ClockJump, error) {
 		return api.ClockJump{}, fmt.Errorf("nothing was changed: the cluster's wall clocks show %s, and your time is %s; correct the clocks, or pass the present time as --time",
 			wallTime.UTC().Format(time.RFC3339), present.UTC().Format(time.RFC3339))
 	}
-	trusted.offset, trusted.correctionEndsAt = trusted.wall, 0
+	trusted.offset, trusted.correctionEndsAt, trusted.isUnwitnessed = trusted.wall, 0, false
 	return api.ClockJump{Seconds: jump.Seconds()}, nil
 }
 

@@ -48,6 +48,8 @@ type trustedClock struct {
 	updatedAt time.Duration
 	// isStarted is set by the first agreement of the wall clocks. Until then, each update derives offset anew.
 	isStarted bool
+	// isUnwitnessed is set while neither a witness nor an operator supports offset. The first witness then replaces it.
+	isUnwitnessed bool
 	// witnesses holds those that no update has used since isStarted was set.
 	witnesses []witness
 	// evidenceAt is the latest witness.continuedAt, or the time of the last step that this leader has seen. It starts at noEvidence.
@@ -76,12 +78,12 @@ func (c *trustedClock) getJump() time.Duration {
 	return 0
 }
 
-// startAt takes the median wall clock before isStarted is set. storedJump is the jump that is assumed if there is no witness.
-func (c *trustedClock) startAt(wall Offset, storedJump, now time.Duration) {
+// startAt derives offset from the witnesses and the median wall clock. assumedJump counts if there is no witness.
+func (c *trustedClock) startAt(wall Offset, assumedJump, now time.Duration) {
 	c.wall, c.updatedAt = wall, now
 	switch {
 	case len(c.witnesses) == 0:
-		c.offset = wall - storedJump
+		c.offset = wall - assumedJump
 	case c.hasConsistentWitness(now):
 		c.offset = wall
 	default: // A node that was cut off or paused can have any earlier state of the dispute, so the smallest jump counts.
@@ -98,6 +100,10 @@ func (c *trustedClock) followWallClock(wall Offset, isDecisive bool, now time.Du
 	}
 	if hasStepped {
 		c.dropOldWitnesses(now)
+	}
+	if c.isUnwitnessed && len(c.witnesses) > 0 {
+		c.startAt(wall, 0, now)
+		c.isUnwitnessed, c.correctionEndsAt, c.acceptAt = false, 0, 0
 	}
 	if hasStepped || c.getJump() == 0 {
 		c.acceptAt = 0

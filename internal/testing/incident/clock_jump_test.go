@@ -236,3 +236,68 @@ func TestLargeJumpAheadAfterARestartNeedsAConfirmation(t *testing.T) {
 		s.requireRefusedRead(write)
 	})
 }
+
+func TestRunningNodeThatReachesANewLeaderLateOpensADispute(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		write := s.writeExpiringKey(time.Hour)
+		s.Run(observationPeriod)
+		s.cutFromMeta(s.c)
+		s.DeposeLeader(0)
+		s.killNodes(s.a, s.b)
+		s.ShiftAllWallClocks(year)
+		s.c.ShiftWallClock(-year)
+		s.ElectLeader()
+		s.startNodes(s.a, s.b)
+		s.Run(2 * observationPeriod)
+		s.Heal()
+		s.Run(2 * observationPeriod)
+		s.requireRefusedRead(write)
+		s.c.ShiftWallClock(year)
+		s.jumpAllClocks(-year)
+		s.requireValues(write)
+	})
+}
+
+func TestMembersDisputeTheClocksOfRestartedNodes(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.configureMembers("member0:1")
+		s.SetFollowerClocks(sim.FollowerClock{}, sim.FollowerClock{})
+		write := s.writeExpiringKey(time.Hour)
+		s.restartCluster(s.Nodes...)
+		shiftNodes := func(offset time.Duration) {
+			for _, node := range s.Nodes {
+				node.ShiftWallClock(offset)
+			}
+			s.Run(2 * observationPeriod)
+		}
+		shiftNodes(year)
+		s.requireRefusedRead(write)
+		shiftNodes(-year)
+		s.requireValues(write)
+	})
+}
+
+func TestOneWrongMemberDisputesNothingAfterARestart(t *testing.T) {
+	runVariants(t, sim.Options{}, clockErrors, func(s *scenario, clockError time.Duration) {
+		s.configureMembers("member0:1")
+		s.SetFollowerClocks(sim.FollowerClock{Error: clockError})
+		s.restartWithShiftedClocks(0)
+		s.Run(observationPeriod)
+		require.False(s.t, s.HasClockJump())
+	})
+}
+
+func TestSmallStepsBetweenCommitsAddUpToAJump(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		const step, stepCount = 2500 * time.Millisecond, 30
+		write := s.writeExpiringKey(time.Minute)
+		for range stepCount {
+			short := s.writeExpiringKey(time.Millisecond)
+			s.ShiftAllWallClocks(step)
+			s.Run(2 * quietPeriod)
+			s.Request(s.a.ID, wire.OperationGet, short.Key)
+		}
+		s.jumpAllClocks(-stepCount * step)
+		s.requireValues(write)
+	})
+}

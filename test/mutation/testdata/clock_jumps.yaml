@@ -94,3 +94,21 @@
   replacement: ''
   package: testing/incident
   test: TestLargeJumpAheadAfterARestartNeedsAConfirmation
+- name: late_witness_opens_a_dispute
+  file: meta/clustertime/trusted_clock.go
+  text: 'c.isUnwitnessed && len(c.witnesses) > 0'
+  replacement: 'false'
+  package: testing/incident
+  test: TestRunningNodeThatReachesANewLeaderLateOpensADispute
+- name: members_dispute_restarted_nodes
+  file: meta/clustertime/jumps.go
+  text: 'return wall - lower'
+  replacement: 'return 0'
+  package: testing/incident
+  test: TestMembersDisputeTheClocksOfRestartedNodes
+- name: commits_admit_no_further_steps
+  file: meta/clustertime/jumps.go
+  text: 'committed-trusted.offset > 2*maxFollowedStep'
+  replacement: 'committed > trusted.offset'
+  package: testing/incident
+  test: TestSmallStepsBetweenCommitsAddUpToAJump
