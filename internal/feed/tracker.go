@@ -101,11 +101,14 @@ func (t *Tracker) skipHolder(partition model.PartitionID, now time.Duration) {
 	t.subscribe(partition)
 }
 
-// TakeRequest returns the next poll of node.
+// TakeRequest returns the next poll of node. Subscriptions beyond wire.MaxSubscriptionCount wait for the one after it.
 func (t *Tracker) TakeRequest(node model.NodeID) *wire.FeedRequest {
 	request := &wire.FeedRequest{}
 	for _, partition := range slices.Sorted(maps.Keys(t.unsent[node])) {
-		if t.findTarget(partition) != int(node) {
+		if len(request.Subscriptions) == wire.MaxSubscriptionCount {
+			return request
+		}
+		if delete(t.unsent[node], partition); t.findTarget(partition) != int(node) {
 			continue
 		}
 		subscription := wire.FeedSubscription{Partition: partition, From: t.cursor.Positions[partition]}

@@ -25,9 +25,12 @@ type FeedSubscription struct {
 	Shortage *FeedShortage
 }
 
+// MaxSubscriptionCount is the limit in the tag of FeedRequest.Subscriptions. A node decodes a poll on its event loop.
+const MaxSubscriptionCount = 8192
+
 // FeedRequest polls all subscriptions of its connection. The next one follows its FeedResponse.
 type FeedRequest struct {
-	Subscriptions []FeedSubscription `msg:",limit=1048576"`
+	Subscriptions []FeedSubscription `msg:",limit=8192"`
 }
 
 // FeedElement is the new state of one field, member or item.

@@ -495,7 +495,7 @@ func (z *FeedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Subscriptions")
 			return
 		}
-		if zb0002 > 1048576 {
+		if zb0002 > 8192 {
 			err = msgp.ErrLimitExceeded
 			return
 		}
