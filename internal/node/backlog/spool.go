@@ -22,6 +22,8 @@ const SpoolDirectory = "archive-backlog"
 const (
 	spoolFormatVersion = 1
 	checksumSize       = 8
+	// spoolStepSize bounds each request to the device, since a sync of the log waits for the earlier ones.
+	spoolStepSize = 512 << 10
 )
 
 // Spool keeps in files the items that a Backlog has no memory for, until the node has uploaded them.
@@ -119,7 +121,7 @@ func (s *Spool) writePendingItems() {
 	s.run(func() {
 		data := encodeSpoolFile(items)
 		if file.size, err = int64(len(data)), s.fileSystem.MakeDirectory(SpoolDirectory); err == nil {
-			err = vfs.WriteAtomic(s.fileSystem, file.getName(), data)
+			err = vfs.WriteAtomicInSteps(s.fileSystem, file.getName(), data, spoolStepSize)
 		}
 	}, func() {
 		s.pending, s.writingCount = slices.Clone(s.pending[len(items):]), 0
@@ -200,8 +202,25 @@ func encodeSpoolFile(items []replica.ReleasedEntries) []byte {
 	return binary.LittleEndian.AppendUint64(data, xxh3.Hash(data))
 }
 
+func (s *Spool) readInSteps(file spoolFile) (data []byte, err error) {
+	opened, err := s.fileSystem.Open(file.getName())
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, opened.Close()) }()
+	size, err := opened.Size()
+	data = make([]byte, size)
+	for offset := int64(0); err == nil && offset < size; offset += spoolStepSize {
+		step := data[offset:min(offset+spoolStepSize, size)]
+		if count, readErr := opened.ReadAt(step, offset); count < len(step) {
+			err = readErr
+		}
+	}
+	return data, err
+}
+
 func (s *Spool) readFile(file spoolFile) ([]replica.ReleasedEntries, error) {
-	data, err := vfs.ReadFile(s.fileSystem, file.getName())
+	data, err := s.readInSteps(file)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"math"
 	"path"
 )
 
@@ -33,12 +34,26 @@ func readRange(read func([]byte, int64) (int, error), offset, length int64) ([]b
 // A process that is killed before the second sync leaves new content that is visible but not durable.
 // Its successor calls SyncDirectory before it acts on content that a power cut must not revert.
 func WriteAtomic(fileSystem FS, name string, data []byte) error {
+	return WriteAtomicInSteps(fileSystem, name, data, math.MaxInt)
+}
+
+// WriteAtomicInSteps is WriteAtomic with at most twice stepSize bytes on their way to the device, so that other syncs wait for no more.
+func WriteAtomicInSteps(fileSystem FS, name string, data []byte, stepSize int) error {
 	temporaryName := name + ".tmp"
 	file, err := fileSystem.Create(temporaryName)
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(data, 0); err == nil {
+	offset := 0
+	for ; err == nil && len(data)-offset > stepSize; offset += stepSize {
+		if _, err = file.WriteAt(data[offset:offset+stepSize], int64(offset)); err == nil {
+			err = file.WriteBack()
+		}
+	}
+	if err == nil {
+		_, err = file.WriteAt(data[offset:], int64(offset))
+	}
+	if err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {

@@ -28,3 +28,9 @@
   replacement: 'len(streams)'
   package: node/archiver
   test: TestFinishedJobsOfferTheirSlotsToFewStreamsInTurn
+- name: spool_writes_in_steps
+  file: node/backlog/spool.go
+  text: 'data, spoolStepSize)'
+  replacement: 'data, len(data))'
+  package: node/backlog
+  test: TestLargeSpoolFileIsWrittenAndReadInSteps
