@@ -14,7 +14,8 @@ replaces overlaps that prefix. `--partial-transactions` applies the readable key
 | Withhold every write of the checkpoint | Not built. One bad sector would cost all its lost writes, plain strings included |
 | The number of keys | Not built. Later lost writes replace records, so a missing key would prove nothing for any but a parcel's last transaction |
 
-**Limit.** A counter that a later transaction of that one key has incremented is copied with its whole sum.
+**A gap of the first fix.** An independent test of it found that a later lost `EXPIRE` stored the value again without the prefix, so 9 of 100 such parcels were still applied in part. A write that keeps or extends a string or
+an element now keeps its prefix too, until the next assignment. A plain expiry of such a string is then a transaction entry.
 
 **Tests.** `TestTransactionWithAKeyInTheOnlyCopyOfALostBlock` and `TestWithheldTransactionIsAppliedWholeOnceAnotherItemShowsTheBlock`. The mutants are in `replay_hidden_keys.yaml`.
 

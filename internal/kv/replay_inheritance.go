@@ -108,14 +108,15 @@ func (r *replayRun) checkExpiry(key *replayedKey) model.ReplayResult {
 	}
 }
 
-// restoreLaterExpiries follows the commands. It returns model.ReplayApplied unless an expiry that a later write has replaced has removed a key.
+// restoreLaterExpiries follows the commands, which may have replaced a string, or emptied a collection and created it again.
+// It returns model.ReplayApplied unless an expiry that a later write has replaced has removed a key.
 func (r *replayRun) restoreLaterExpiries() model.ReplayResult {
 	for _, key := range r.keys {
-		if !key.isUnchanged || !key.hasLaterExpiry || !key.isWritten {
+		if !key.hasLaterExpiry || !key.isWritten {
 			continue
 		}
 		written := r.view.OpenKey(key.name)
-		if written.GetType() == model.TypeNone {
+		if key.isUnchanged && written.GetType() == model.TypeNone {
 			if key.lostExpiry != 0 {
 				return model.ReplayReplacedKey
 			}

@@ -44,9 +44,13 @@ func (s *source) GetLossMark() uint64       { return s.machine.log.GetLossMark()
 
 func (s *source) FindRecord(key []byte) transaction.Record {
 	version := s.findKeyVersion(key)
+	if version.Type != model.TypeString { // The elements of a collection have their own.
+		version.SharedPrefix = 0
+	}
 	return transaction.Record{
 		Type: version.Type, Value: version.Value, ExpiresAt: version.ExpiresAt, Decree: version.Decree,
 		IsRemoved: !version.Exists && version.Decree != 0 && !version.IsDecreeBound, Inheritance: s.machine.getInheritance(&version),
+		SharedPrefix: version.SharedPrefix,
 	}
 }
 
@@ -76,9 +80,9 @@ func (s *source) FindElement(collection transaction.Collection, name []byte) (va
 	return version.Value, version.Exists
 }
 
-func (s *source) FindElementAssignment(collection transaction.Collection, name []byte) model.Assignment {
+func (s *source) FindElementAnnotations(collection transaction.Collection, name []byte) model.Annotations {
 	version := s.findElementVersion(collection, name)
-	return s.machine.getInheritance(&version).Value
+	return model.Annotations{Inheritance: model.Inheritance{Value: s.machine.getInheritance(&version).Value}, SharedPrefix: version.SharedPrefix}
 }
 
 func (s *source) findElementVersion(collection transaction.Collection, name []byte) (version table.Version) {

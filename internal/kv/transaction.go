@@ -165,7 +165,7 @@ func (r *runner) finishTransaction(write *Write, result *Result) Outcome {
 	r.keys, r.content = resetBuffer(r.keys), model.AppendSized(resetBuffer(r.content), write.Entry.Value)
 	outcome, prefix := OutcomeDelete, r.findSharedPrefix(write)
 	r.view.VisitOperations(func(operation model.Operation, isUserKey bool) {
-		if operation.SharedPrefix = prefix; isUserKey {
+		if operation.SharedPrefix = prefix.Combine(operation.SharedPrefix); isUserKey {
 			r.keys = model.AppendSized(r.keys, operation.Key)
 		}
 		if operation.Type == model.TypeElement {

@@ -181,7 +181,7 @@ func (m *Machine) decideWrite(write *Write, options *wire.Options, current *tabl
 		return OutcomeRewrite
 	default:
 		if entry.ExpiresAt = expiresAt; options.ExpiryKind == wire.ExpiryKeep {
-			setInheritance(entry, model.Inheritance{Expiry: m.getInheritance(current).Expiry})
+			setAnnotations(entry, model.Annotations{Inheritance: model.Inheritance{Expiry: m.getInheritance(current).Expiry}})
 		}
 		return OutcomeSet
 	}
@@ -200,14 +200,14 @@ func (m *Machine) finishRewrite(entry *model.Entry, current *table.Version) {
 	if inheritance := (model.Inheritance{Value: m.getInheritance(current).Value}); current.Type.IsCollection() {
 		setHeaderExpiry(entry, current.Type, inheritance)
 	} else {
-		setInheritance(entry, inheritance)
+		setAnnotations(entry, model.Annotations{Inheritance: inheritance, SharedPrefix: current.SharedPrefix})
 	}
 }
 
-// setInheritance adds inheritance to entry, which is the plain set of a string. Only the operation of a transaction can hold one.
-func setInheritance(entry *model.Entry, inheritance model.Inheritance) {
+// setAnnotations adds annotations to entry, which is the plain set of a string. Only the operation of a transaction can hold them.
+func setAnnotations(entry *model.Entry, annotations model.Annotations) {
 	operation := entry.GetOperation(0)
-	operation.Inheritance = inheritance
+	operation.Annotations = annotations
 	converted := model.NewOperationEntry(operation)
 	entry.Kind, entry.Key, entry.Value, entry.ExpiresAt = converted.Kind, converted.Key, converted.Value, converted.ExpiresAt
 }

@@ -15,12 +15,18 @@ func NewSharedPrefix(keys [][]byte) (prefix SharedPrefix) {
 			for size < min(len(key), len(first)) && key[size] == first[size] {
 				size++
 			}
-			if prefix == 0 || SharedPrefix(size+1) < prefix {
-				prefix = SharedPrefix(size + 1)
-			}
+			prefix = prefix.Combine(SharedPrefix(size + 1))
 		}
 	}
 	return prefix
+}
+
+// Combine returns the SharedPrefix that covers the keys of both p and other, which are of the same key.
+func (p SharedPrefix) Combine(other SharedPrefix) SharedPrefix {
+	if p == 0 || other == 0 {
+		return max(p, other)
+	}
+	return min(p, other)
 }
 
 // Annotations is what an operation and its table record store only for a replay. It needs AnnotationVersion.
@@ -28,7 +34,7 @@ func NewSharedPrefix(keys [][]byte) (prefix SharedPrefix) {
 // Each part that is not zero sets a flag in the stored ValueType, and follows the expiry in uvarints.
 type Annotations struct {
 	Inheritance Inheritance
-	// SharedPrefix bounds the other keys of the write, of which a checkpoint has no list.
+	// SharedPrefix bounds the other keys of the write, of which a checkpoint has no list, and those of the writes whose value it keeps or extends.
 	SharedPrefix SharedPrefix
 }
 

@@ -60,10 +60,10 @@ func runHashIncrementByFloat(c *call) {
 
 // updateField gives the field of `key field ...` a value that builds on its present one.
 func (c *call) updateField(value []byte, isFound bool) {
-	assignment := c.openKey(0, model.TypeHash).GetElementAssignment(c.encodeMember(c.arguments[1]))
+	annotations := c.openKey(0, model.TypeHash).GetElementAnnotations(c.encodeMember(c.arguments[1]))
 	key := c.openCollection(0, model.TypeHash)
 	c.putMember(key, c.arguments[1], value, isFound)
-	key.SetElementAssignment(c.encodeMember(c.arguments[1]), assignment)
+	key.SetElementAnnotations(c.encodeMember(c.arguments[1]), annotations)
 }
 
 func newHashListing(hasFields, hasValues bool) func(*call) {

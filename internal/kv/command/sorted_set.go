@@ -98,9 +98,9 @@ func newSortedAdd(defaults addOptions) func(*call) {
 			}
 			isSkipped := isFound && options.onlyNew || !isFound && options.onlyExisting || !c.failUnless(!math.IsNaN(score), errScoreIsNaN) ||
 				isFound && (options.onlyGreater && score <= previous || options.onlyLess && score >= previous)
-			var assignment model.Assignment
+			var annotations model.Annotations
 			if options.increments || options.onlyGreater || options.onlyLess {
-				assignment = key.GetElementAssignment(c.encodeMember(pairs[1]))
+				annotations = key.GetElementAnnotations(c.encodeMember(pairs[1]))
 			}
 			if !isSkipped && (!isFound || score != previous) {
 				c.putScore(c.openCollection(0, model.TypeSortedSet), pairs[1], score, stored, isFound)
@@ -110,8 +110,8 @@ func newSortedAdd(defaults addOptions) func(*call) {
 			} else if !isSkipped {
 				key.ConfirmElement(c.encodeMember(pairs[1]))
 			}
-			if !isSkipped && assignment != 0 {
-				key.SetElementAssignment(c.encodeMember(pairs[1]), assignment)
+			if !isSkipped && !annotations.IsZero() {
+				key.SetElementAnnotations(c.encodeMember(pairs[1]), annotations)
 			}
 			if options.increments && isSkipped {
 				c.appendStoredScore(nil, false)

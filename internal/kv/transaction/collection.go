@@ -12,8 +12,8 @@ import (
 type change struct {
 	Element
 	isDeleted bool
-	// assignment is 0 unless the value builds on an earlier entry's.
-	assignment model.Assignment
+	// annotations is zero unless the value builds on an earlier entry's.
+	annotations model.Annotations
 }
 
 // CreateCollection replaces the key by an empty collection without an expiry. The command must then call SetLength.
@@ -143,11 +143,11 @@ func (k *Key) addChange(name, value []byte, isDeleted bool) bool {
 		return false
 	}
 	if index := k.findChange(name); index >= 0 {
-		k.changes[index].Value, k.changes[index].isDeleted, k.changes[index].assignment = t.copyBytes(value), isDeleted, 0
+		k.changes[index].Value, k.changes[index].isDeleted, k.changes[index].annotations = t.copyBytes(value), isDeleted, model.Annotations{}
 	} else if t.changedKeySize += len(k.collection.Prefix) + len(name); t.changedKeySize > model.MaxTransactionEntrySize {
 		t.Fail(ErrWriteLimit)
 	} else {
-		k.changes = append(k.changes, change{Element{t.copyBytes(name), t.copyBytes(value)}, isDeleted, 0})
+		k.changes = append(k.changes, change{Element{t.copyBytes(name), t.copyBytes(value)}, isDeleted, model.Annotations{}})
 	}
 	k.isChanged = true
 	return true

@@ -22,29 +22,31 @@ func (k *Key) SetInheritance(inheritance model.Inheritance) {
 func (k *Key) UpdateString(value []byte) {
 	inheritance := k.GetInheritance()
 	inheritance.Value = inheritance.Value.AddFlag(model.AssignmentIsModified)
+	prefix := k.record.SharedPrefix
 	k.SetString(value, k.GetExpiry())
 	k.SetInheritance(inheritance)
+	k.record.SharedPrefix = prefix
 }
 
-// GetElementAssignment returns the last assignment of the element name. The key is absent, or a collection.
-func (k *Key) GetElementAssignment(name []byte) model.Assignment {
+// GetElementAnnotations returns what a write of the element name stores if it builds on its value. The key is absent, or a collection.
+func (k *Key) GetElementAnnotations(name []byte) (annotations model.Annotations) {
 	switch {
-	case !k.transaction.mayPrecedeReplay():
-		return 0
 	case !k.openCollection():
-		return k.record.Inheritance.Value
+		annotations.Inheritance.Value = k.record.Inheritance.Value
 	case k.findChange(name) >= 0:
-		return k.changes[k.findChange(name)].assignment
-	case k.isNew():
-		return model.NewAssignment(0, model.AssignmentIsRemoval)
-	default:
-		return k.transaction.source.FindElementAssignment(k.collection, name)
+		annotations = k.changes[k.findChange(name)].annotations
+	case !k.isNew():
+		annotations = k.transaction.source.FindElementAnnotations(k.collection, name)
+	case k.transaction.mayPrecedeReplay():
+		annotations.Inheritance.Value = model.NewAssignment(0, model.AssignmentIsRemoval)
 	}
+	annotations.Inheritance.Value = annotations.Inheritance.Value.AddFlag(model.AssignmentIsModified)
+	return annotations
 }
 
-// SetElementAssignment follows a write of the element name that builds on its value. It takes the result of GetElementAssignment before that write.
-func (k *Key) SetElementAssignment(name []byte, assignment model.Assignment) {
+// SetElementAnnotations follows a write of the element name that builds on its value. It takes the result of GetElementAnnotations before that write.
+func (k *Key) SetElementAnnotations(name []byte, annotations model.Annotations) {
 	if index := k.findChange(name); index >= 0 {
-		k.changes[index].assignment = assignment.AddFlag(model.AssignmentIsModified)
+		k.changes[index].annotations = annotations
 	}
 }

@@ -58,8 +58,10 @@ func (m *Memory) FindElement(collection Collection, name []byte) (value []byte, 
 	return record.Value, record.Type != model.TypeNone
 }
 
-// FindElementAssignment implements Source. A Memory keeps no model.Inheritance.
-func (*Memory) FindElementAssignment(Collection, []byte) model.Assignment { return 0 }
+// FindElementAnnotations implements Source. A Memory keeps none.
+func (*Memory) FindElementAnnotations(Collection, []byte) model.Annotations {
+	return model.Annotations{}
+}
 
 // ListElements implements Source. It takes time in proportion to all records.
 func (m *Memory) ListElements(collection Collection, selected Range) (elements []Element) {

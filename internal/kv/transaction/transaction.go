@@ -24,6 +24,8 @@ type Record struct {
 	IsRemoved bool
 	// Inheritance is what the key's next write stores, unless it assigns the value or the expiry.
 	Inheritance model.Inheritance
+	// SharedPrefix is that of a string, which a write keeps unless it assigns the value.
+	SharedPrefix model.SharedPrefix
 }
 
 // Collection identifies the records of one collection.
@@ -57,8 +59,8 @@ type Source interface {
 	CheckKey(key []byte) error
 	FindRecord(key []byte) Record
 	FindElement(collection Collection, name []byte) (value []byte, isFound bool)
-	// FindElementAssignment returns what the next write of an element inherits, unless it assigns the value.
-	FindElementAssignment(collection Collection, name []byte) model.Assignment
+	// FindElementAnnotations returns what the next write of an element inherits, unless it assigns the value.
+	FindElementAnnotations(collection Collection, name []byte) model.Annotations
 	ListElements(collection Collection, selected Range) []Element
 	// GetLossMark returns the present value of model.CollectionHeader.LossMark.
 	GetLossMark() uint64
@@ -218,7 +220,7 @@ func (t *Transaction) VisitOperations(visit func(operation model.Operation, isUs
 		}
 		start := len(t.arena)
 		operation := model.Operation{Key: key.name, Value: key.record.Value, ExpiresAt: key.record.ExpiresAt, Type: key.record.Type}
-		if operation.Inheritance = key.record.Inheritance; operation.Type.IsCollection() {
+		if operation.Inheritance, operation.SharedPrefix = key.record.Inheritance, key.record.SharedPrefix; operation.Type.IsCollection() {
 			t.arena = key.header.Append(t.arena)
 			operation.Value = t.takeArena(start)
 		}
@@ -226,8 +228,7 @@ func (t *Transaction) VisitOperations(visit func(operation model.Operation, isUs
 		for _, change := range key.changes {
 			t.arena = append(append(t.arena[:start], key.collection.Prefix...), change.Name...)
 			if !change.isDeleted {
-				annotations := model.Annotations{Inheritance: model.Inheritance{Value: change.assignment}}
-				visit(model.Operation{Key: t.takeArena(start), Value: change.Value, Type: model.TypeElement, Annotations: annotations}, false)
+				visit(model.Operation{Key: t.takeArena(start), Value: change.Value, Type: model.TypeElement, Annotations: change.annotations}, false)
 			} else if !key.isNew() || t.mayPrecedeReplay() {
 				visit(model.Operation{Key: t.takeArena(start)}, false)
 			}

@@ -18,6 +18,9 @@ import (
 
 // A checkpoint has no commands. The records with one decree are what is left of one transaction, and a copy writes them again.
 
+const hiddenKeyReason = "it has the effect of a transaction with several keys, of which one may be in a lost block of the checkpoint; " +
+	"--partial-transactions applies the others"
+
 // storedKey is what a checkpoint has of one key of lossReplay.orderedKeys.
 type storedKey struct {
 	// record has no Operation if the checkpoint has only outcomes of the key.
@@ -145,8 +148,7 @@ func (b copyBuilder) getCopy(record *api.QuarantinedWrite) *lostTransaction {
 	} else if api.ContainsKey(b.checkpoint.omitted, record.Key) {
 		t.withholdTransaction(model.ReplayLookup, OutcomeDamaged, "a part of one of its keys is in a lost block of the checkpoint")
 	} else if !b.AppliesPartialTransactions && record.MayShareTransaction(b.checkpoint.omitted) {
-		t.withholdTransaction(model.ReplayLookup, OutcomeDamaged,
-			"it had several keys, and one may be in a lost block of the checkpoint; --partial-transactions applies the others")
+		t.withholdTransaction(model.ReplayLookup, OutcomeDamaged, hiddenKeyReason)
 	} else if stored := b.checkpoint.stored[string(record.Key)]; stored != nil && stored.record.IsImporting {
 		t.withholdTransaction(model.ReplayLookup, OutcomeUndecidable, "an import had not finished one of its collections; run the import again")
 	}
@@ -183,9 +185,17 @@ func (b copyBuilder) addCollection(ctx context.Context, stored *storedKey) (err 
 	return err
 }
 
+// addMembers puts the removals last, since they could otherwise empty a collection that has never been empty.
 func (b copyBuilder) addMembers(stored *storedKey, valueType model.ValueType) {
+	b.addMemberWrites(stored, valueType, false)
+	b.addMemberWrites(stored, valueType, true)
+}
+
+func (b copyBuilder) addMemberWrites(stored *storedKey, valueType model.ValueType, isDeleted bool) {
 	for _, element := range stored.elements {
-		isDeleted := element.Operation == api.OperationElementDelete
+		if isDeleted != (element.Operation == api.OperationElementDelete) {
+			continue
+		}
 		words := command.FormatMemberWrite(valueType, element.Key, element.Name, element.Value, isDeleted)
 		if words == nil || !b.mayBeLost(b.checkpoint, &element) {
 			continue

@@ -221,6 +221,8 @@ func (r *lossReplay) listTransactions(entries []*candidate, sources []*lostCheck
 			return slices.ContainsFunc(t.keys, func(key api.Text) bool { return api.ContainsKey(c.omitted, key) })
 		}) {
 			t.withholdTransaction(model.ReplayLookup, OutcomeUndecidable, "a lost block may have an earlier write of one of its keys")
+		} else if !r.AppliesPartialTransactions && slices.ContainsFunc(sources, func(c *lostCheckpoint) bool { return t.MayShareTransaction(c.omitted) }) {
+			t.withholdTransaction(model.ReplayLookup, OutcomeDamaged, hiddenKeyReason) // A plain expiry stores the value of such a transaction again.
 		}
 	}
 	slices.SortStableFunc(transactions, func(a, b *lostTransaction) int {

@@ -29,7 +29,7 @@ func (n *NearbyElements) addFollowing(c *cursor, owner []byte) {
 			return
 		}
 		if !next.deleted && next.valueType == model.TypeElement {
-			n.encoded = (&model.Operation{Key: next.key, Value: next.value, Type: next.valueType}).Append(n.encoded, nil)
+			n.encoded = (&model.Operation{Key: next.key, Value: next.value, Type: next.valueType, Annotations: next.annotations}).Append(n.encoded, nil)
 		}
 	}
 }

@@ -19,15 +19,15 @@ type Version struct {
 	IsDecreeBound, Exists bool
 	// Type is model.TypeNone unless Exists is set.
 	Type model.ValueType
-	// Inheritance is that of the record, also once it has expired.
-	Inheritance model.Inheritance
+	// Annotations is that of the record, also once it has expired.
+	model.Annotations
 }
 
 // NewVersion returns the state that operation leaves at decree. It refers to the operation's value.
 func NewVersion(operation model.Operation, decree model.Decree) Version {
 	return Version{
 		Value: operation.Value, ExpiresAt: operation.ExpiresAt, Decree: decree, Exists: operation.Type != model.TypeNone, Type: operation.Type,
-		Inheritance: operation.Inheritance,
+		Annotations: operation.Annotations,
 	}
 }
 
@@ -75,7 +75,7 @@ func (s *Store) findVersion(partition model.PartitionID, manifest *model.Manifes
 	version := NewAbsentVersion(manifest)
 	err := s.findRecord(partition, manifest, newLookupKey(key, nearby), mode, func(file *model.TableFile, newest record) {
 		version.Decree, version.IsDecreeBound = cmp.Or(newest.decree, newest.decreeBound, file.Through.Decree, manifest.Position.Decree), newest.decree == 0
-		if version.Exists, version.Inheritance = !newest.deleted, newest.annotations.Inheritance; version.Exists {
+		if version.Exists, version.Annotations = !newest.deleted, newest.annotations; version.Exists {
 			version.Value, version.ExpiresAt, version.Type = slices.Clip(newest.value), newest.expiresAt, newest.valueType
 			if mode != readCached || int64(len(newest.value)) < file.BlockSize { // A small value must not keep its block alive.
 				version.Value = append([]byte{}, newest.value...)

@@ -22,3 +22,27 @@
   replacement: ''
   package: operator/replay
   test: TestTransactionWithAKeyInTheOnlyCopyOfALostBlock
+- name: kept_value_keeps_its_prefix
+  file: kv/transaction.go
+  text: 'prefix.Combine(operation.SharedPrefix)'
+  replacement: 'prefix'
+  package: operator/replay
+  test: TestTransactionWithAKeyInTheOnlyCopyOfALostBlock
+- name: plain_expiry_keeps_the_prefix
+  file: kv/write.go
+  text: ', SharedPrefix: current.SharedPrefix}'
+  replacement: '}'
+  package: operator/replay
+  test: TestTransactionWithAKeyInTheOnlyCopyOfALostBlock
+- name: logged_expiry_applies_no_withheld_value
+  file: operator/replay/transaction.go
+  text: 'return t.MayShareTransaction(c.omitted)'
+  replacement: 'return c == nil'
+  package: operator/replay
+  test: TestExpiryInALogAppliesNoPartOfAWithheldTransaction
+- name: refilled_collection_keeps_a_later_expiry
+  file: kv/replay_inheritance.go
+  text: 'if !key.hasLaterExpiry || !key.isWritten {'
+  replacement: 'if !key.isUnchanged || !key.hasLaterExpiry || !key.isWritten {'
+  package: operator/replay
+  test: TestOnlyAnAssignmentSupersedesALostWrite

@@ -6,8 +6,8 @@
   test: TestOnlyAnAssignmentSupersedesALostWrite
 - name: update_of_an_element_inherits
   file: kv/transaction/inheritance.go
-  text: 'k.changes[index].assignment = assignment.AddFlag(model.AssignmentIsModified)'
-  replacement: 'k.changes[index].assignment = 0'
+  text: 'k.changes[index].annotations = annotations'
+  replacement: 'k.changes[index].annotations = model.Annotations{}'
   package: operator/replay
   test: TestOnlyAnAssignmentSupersedesALostWrite
 - name: plain_expiry_inherits
