@@ -11,9 +11,9 @@ members. The first node returned, and halted them.
 | --- | --- |
 | The disk knows no entry of that epoch to be confirmed, and the log has the revision that the rebuild continued | The higher epoch would hide the disk's evidence of a real rollback |
 | Every other node has answered without such an entry, or as many as a proof needs | An unheard node may have confirmed it after this one failed |
-| Each partition has a witness on another node | The new generation would send its only copy to quarantine |
+| The disk is in no write set, and each partition with a copy on it has two running witnesses | A copy that the partition needs would go to quarantine ([row 4307](row-4307-passed-epoch-discards-witnesses.md)) |
 
-A disk that fails the first halts the service at once. The others may still become true, so the leader waits for the isolation timeout, and then halts with the cause.
+A disk that fails the first, or is in a write set, halts the service at once. The rest may still become true, so the leader waits for the isolation timeout, and then halts with the cause.
 
 **Rejected.** Refusing the node and serving on: it may be the only reachable holder of a confirmed entry, which must halt replaced members (U1). Waiting without a limit: `meta rebuild` needs a halted service.
 

@@ -15,7 +15,7 @@ import (
 //
 //   - The log has what the disk had before that epoch.
 //   - The other nodes show that no entry of it is confirmed: all are heard, or as many as a proof needs. No write then depends on it.
-//   - Each partition has a witness elsewhere, because the disk starts a new generation.
+//   - No partition needs the disk, because its copies go to quarantine.
 
 // omitUnconfirmedEpoch returns disk as it was before its one epoch above logEpoch. It returns disk unchanged if it has none or several, or
 // if its lineage, diskLineage, shows that no forced rebuild has started that epoch from a known revision.
@@ -62,11 +62,13 @@ func (r *Registrar) checkUnconfirmedEpochs() (mayPass bool) {
 	unheard := slices.DeleteFunc(r.State.Roster.ListNames(), func(name string) bool {
 		return !r.promises[name].IsZero() || r.nodes.FindSession(name).IsLive()
 	})
-	obstacle := ""
-	if len(unheard) > 0 && !r.State.Roster.PermitsProof(slices.Concat(unheard, holders)) {
+	obstacle, timeout := "", r.GetDefinition().Settings.IsolationTimeout
+	if index := slices.IndexFunc(r.State.Partitions, r.hasUnconfirmedMember); index >= 0 {
+		obstacle, timeout = fmt.Sprintf("partition %d may need its copy on that disk", index), 0 // Without assignments, it cannot reopen.
+	} else if len(unheard) > 0 && !r.State.Roster.PermitsProof(slices.Concat(unheard, holders)) {
 		obstacle = fmt.Sprintf("%s may have confirmed it, and did not answer", strings.Join(unheard, ", "))
 	} else if index := slices.IndexFunc(r.State.Partitions, r.dependsOnUnconfirmedDisks); index >= 0 {
-		obstacle = fmt.Sprintf("partition %d has no witness without that disk", index)
+		obstacle = fmt.Sprintf("partition %d lacks a proof, and may need its copy on that disk", index)
 	}
 	if obstacle == "" {
 		return true
@@ -74,7 +76,7 @@ func (r *Registrar) checkUnconfirmedEpochs() (mayPass bool) {
 	name := holders[0]
 	alarm := fmt.Sprintf("the node has entries of service epoch %v, from a `salvor meta rebuild --force` that may have replaced these members; %s. "+
 		"No node gets a lease meanwhile, and the service halts after the isolation timeout", r.promises[name], obstacle)
-	if r.Now()-r.unconfirmedSince[name] >= r.GetDefinition().Settings.IsolationTimeout {
+	if r.Now()-r.unconfirmedSince[name] >= timeout {
 		r.haltService(name, &model.LogContradiction{HigherEpoch: r.promises[name]})
 		r.proposals.Next.Rollback += "; " + obstacle
 	} else if node, isKnown := r.FindNodeID(name); isKnown && r.GetRefusalAlarm(node) != alarm {
@@ -83,14 +85,25 @@ func (r *Registrar) checkUnconfirmedEpochs() (mayPass bool) {
 	return false
 }
 
-// dependsOnUnconfirmedDisks reports whether a node in unconfirmedSince is in the write set of partition, and no other one is a witness.
+func (r *Registrar) hasUnconfirmedEpoch(node model.NodeID) bool {
+	_, found := r.unconfirmedSince[r.GetNodeName(node)]
+	return found
+}
+
+// hasUnconfirmedMember reports whether a node in unconfirmedSince is in the write set of partition. It may then be needed for a proof,
+// or have the one intact copy of an entry.
+func (r *Registrar) hasUnconfirmedMember(partition metastate.Partition) bool {
+	return slices.ContainsFunc(partition.Record.WriteSet, func(member model.Member) bool { return r.hasUnconfirmedEpoch(member.Node) })
+}
+
+// dependsOnUnconfirmedDisks reports whether a node in unconfirmedSince has a copy of partition on which an approval may come to rest.
 func (r *Registrar) dependsOnUnconfirmedDisks(partition metastate.Partition) bool {
-	isUnconfirmed := func(member model.Member) bool {
-		_, found := r.unconfirmedSince[r.GetNodeName(member.Node)]
-		return found
+	record, witnessCount := partition.Record, 0
+	for _, member := range record.WriteSet {
+		if member.Generation == r.State.GetNode(member.Node).Generation && r.nodes.GetSession(member.Node).IsLive() {
+			witnessCount++
+		}
 	}
-	writeSet := partition.Record.WriteSet
-	return slices.ContainsFunc(writeSet, isUnconfirmed) && !slices.ContainsFunc(writeSet, func(member model.Member) bool {
-		return !isUnconfirmed(member) && member.Generation != 0 && member.Generation == r.State.GetNode(member.Node).Generation
-	})
+	hasProof := witnessCount >= 2 && !record.IsStopped() && (!record.Sealed || !record.LastSeal().Approved)
+	return !hasProof && slices.ContainsFunc(record.Copies, func(holder model.Copy) bool { return r.hasUnconfirmedEpoch(holder.Node) })
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -84,6 +85,7 @@ func TestEntriesOfAnAbandonedRebuildHaltNothing(t *testing.T) {
 // The disk of c is the same if late has confirmed the rebuild after c failed.
 func TestUnconfirmedEpochAwaitsEveryPossibleHolder(t *testing.T) {
 	runVariants(t, sim.Options{Nodes: 5}, map[string]bool{"returns": true, "stays down": false}, func(s *scenario, returns bool) {
+		s.dropReplica(s.c)
 		write, late := s.writeKey(), s.listNodesExcept(s.a, s.b, s.c)[0]
 		s.switchMetadata(s.abandonForcedRebuild(s.c))
 		s.c.Start()
@@ -103,20 +105,21 @@ func TestUnconfirmedEpochAwaitsEveryPossibleHolder(t *testing.T) {
 	})
 }
 
-// The forced rebuild has continued entries that only c still has, and that the restored members lack.
+// The forced rebuild has continued entries that only one node still has, and that the restored members lack.
 func TestUnconfirmedEpochHidesNoEarlierEntry(t *testing.T) {
-	runScript(t, sim.Options{Nodes: 3}, func(s *scenario) {
+	runScript(t, sim.Options{Nodes: 4}, func(s *scenario) {
 		s.LeaveFaultModel()
+		spare := s.listNodesExcept(s.a, s.b, s.c)[0]
 		s.Run(time.Second)
 		s.DeposeLeader(0)
 		outdated := s.SnapshotMeta()
 		s.waitForIdleDisks()
-		s.killNodes(s.a, s.b)
+		s.killNodes(s.a, s.b, s.c)
 		s.ElectLeader()
 		s.Run(2 * time.Second)
-		s.abandonForcedRebuild(s.c)
-		s.switchMetadata(outdated, s.a, s.b)
-		s.c.Start()
+		s.abandonForcedRebuild(spare)
+		s.switchMetadata(outdated, s.a, s.b, s.c)
+		spare.Start()
 		require.True(s.t, s.RunUntil(observationPeriod, s.IsHalted))
 	})
 }
@@ -131,7 +134,7 @@ func TestUnconfirmedEpochOfTheOnlyWitnessHalts(t *testing.T) {
 		s.switchMetadata(original, s.listNodesExcept(s.c)...)
 		s.c.Start()
 		require.True(s.t, s.RunUntil(2*s.Config.Settings.IsolationTimeout, s.IsHalted))
-		require.Contains(s.t, s.GetState().Rollback, "partition 0 has no witness")
+		require.Contains(s.t, s.GetState().Rollback, "partition 0 may need its copy")
 		s.rebuildKeeping(s.c)
 		s.restoreService()
 		s.requireValues(write)
@@ -149,5 +152,39 @@ func TestPromiseWithoutAnEntryNeedsOnlyAQuorumOfOtherNodes(t *testing.T) {
 		s.ElectLeader()
 		s.requireNever(2*s.Config.Settings.IsolationTimeout, "a halt", s.IsHalted)
 		require.True(s.t, s.GetState().Applied.Epoch.IsAfter(epoch))
+	})
+}
+
+// Both copies would go to quarantine, and the third is no proof after a power cut.
+func TestUnconfirmedEpochCostsNoMemberOfAWriteSet(t *testing.T) {
+	runVariants(t, sim.Options{Nodes: 9, Configure: disableMarks}, map[string]int{"one member": 1, "two members": 2}, func(s *scenario, heardCount int) {
+		writes := s.writeKeys(3)
+		s.switchMetadata(s.abandonForcedRebuild([]*sim.Node{s.a, s.b}[:heardCount]...))
+		for _, node := range s.Nodes {
+			node.Start()
+		}
+		knownbug.ExpectSymptom(s.t, 2402, s.RunUntil(observationPeriod, s.IsHalted), "entries that were never confirmed halt the service")
+		s.requireProvenRebuild()
+		s.repeatRebuild()
+		require.Zero(s.t, s.restoreService())
+		s.requireValues(writes...)
+		require.Empty(s.t, s.listQuarantine())
+	})
+}
+
+// c has left the write set, and has the best copy that remains.
+func TestUnconfirmedEpochCostsNoFormerMemberOfAPartitionWithoutWitnesses(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 4, Configure: disableMarks}, func(s *scenario) {
+		write := s.writeKey()
+		s.dropReplica(s.c)
+		original := s.abandonForcedRebuild(s.c)
+		s.a.Wipe()
+		s.b.Wipe()
+		s.switchMetadata(original, s.listNodesExcept(s.c)...)
+		s.c.Start()
+		require.True(s.t, s.RunUntil(2*s.Config.Settings.IsolationTimeout, s.IsHalted))
+		s.rebuildKeeping(s.c)
+		s.restoreService()
+		s.requireValues(write)
 	})
 }
