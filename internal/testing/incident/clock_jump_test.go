@@ -52,6 +52,11 @@ func TestJumpOfAllClocksInARunningCluster(t *testing.T) {
 			s.jumpAllClocks(year)
 			s.ElectLeader()
 		},
+		"forced rebuild": func(s *scenario) {
+			s.jumpAllClocks(year)
+			s.approveLoss(0, s.rebuildWithout(s.c))
+			s.startNodes(s.c)
+		},
 		"restart": func(s *scenario) {
 			s.jumpAllClocks(year)
 			s.restartCluster(s.Nodes...)

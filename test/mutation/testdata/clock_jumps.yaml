@@ -112,3 +112,9 @@
   replacement: 'committed > trusted.offset'
   package: testing/incident
   test: TestSmallStepsBetweenCommitsAddUpToAJump
+- name: forced_rebuild_keeps_the_jump
+  file: meta/reconstruction/forced.go
+  text: ' ClockJump: base.ClockJump,'
+  replacement: ''
+  package: testing/incident
+  test: TestJumpOfAllClocksInARunningCluster
