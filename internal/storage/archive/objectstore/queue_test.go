@@ -33,8 +33,8 @@ func (s slowLinkStore) ReadAt(_ string, buffer []byte, _ int64) error {
 
 func TestConcurrentReadsFinishOnASlowLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := Open(t.Context(), "file:///unused")
-		store.(*queuedStore).Store.(*timedStore).store.(*limitedStore).store = slowLinkStore{link: make(chan struct{}, 1)}
+		store := Open(t.Context(), "s3://unused")
+		store.(*queuedStore).Store.(*limitedStore).store = slowLinkStore{link: make(chan struct{}, 1)}
 		for _, size := range []int{256 << 10, 8 << 20} {
 			var group errgroup.Group
 			buffer := make([]byte, size)
