@@ -11,6 +11,8 @@ before them, and `diagnose --keys --since` with a time after the approval called
 
 A second stop was not built. No clock tells these writes from those that the operator has approved, which must cause none. So every returning copy reports, also one whose writes precede the approval.
 
-**Tests.** `TestWritesOfReplacedMembersAfterAnApprovalGetAReport` and `TestWritesOfACopyThatReturnsAfterAForcedRebuildGetAReport`, with the mutants in `returned_writes.yaml`.
+The first version extended only the oldest such report. An independent test found that after two forced rebuilds, a lookup since the second called 1,500 lost receipts safe. Each now gets the time, and the newest the keys.
+
+**Tests.** `TestReturnedWritesExtendTheReportOfEachForcedRebuild`, `TestWritesOfReplacedMembersAfterAnApprovalGetAReport` and `TestWritesOfACopyThatReturnsAfterAForcedRebuildGetAReport`, with the mutants in `returned_writes.yaml`.
 
 **Cost.** One change of the record for each distinct returning copy, and up to 64 KiB of keys in the report. It needs cluster version 5. As in any report, the times are those of the primary that made the writes.

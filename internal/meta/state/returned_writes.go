@@ -29,27 +29,35 @@ func (l *StoredLoss) IsOfForcedRebuild() bool {
 	return l != nil && l.Source == recovery.SourceDecreeLimit && l.LastBallot == 0 && l.Last >= l.First+UnknownDecreeLead/2
 }
 
+// addReturnedWrites extends the time window of each forced rebuild's report, since any of them may be the one that covers the receipts.
+// The newest gets the keys.
 func (h *History) addReturnedWrites(returned *StoredLoss) {
-	index := slices.IndexFunc(h.approvals, func(approval Event) bool { return approval.Loss.IsOfForcedRebuild() })
-	if index < 0 {
-		return
+	approvals := slices.Clone(h.approvals)
+	var newest *StoredLoss
+	for index := range approvals {
+		if approval := &approvals[index]; approval.Loss.IsOfForcedRebuild() {
+			newest = new(*approval.Loss)
+			newest.ToTime, newest.LikelyToTime = max(newest.ToTime, returned.ToTime), max(newest.LikelyToTime, returned.ToTime)
+			approval.Loss, newest.ReturnedToTime = newest, max(newest.ReturnedToTime, returned.ToTime)
+		}
 	}
-	loss := *h.approvals[index].Loss
-	loss.ToTime, loss.ReturnedToTime = max(loss.ToTime, returned.ToTime), max(loss.ReturnedToTime, returned.ToTime)
-	loss.LikelyToTime = max(loss.LikelyToTime, returned.ToTime)
-	known, size := loss.Keys, 0
+	if newest != nil {
+		newest.Keys = mergeReturnedKeys(newest.Keys, returned.Keys)
+		h.approvals = limitApprovals(approvals)
+	}
+}
+
+// mergeReturnedKeys returns the sorted union of known, which is sorted, and returned, within maxReturnedKeySize.
+func mergeReturnedKeys(known, returned [][]byte) [][]byte {
+	merged, size := slices.Clone(known), 0
 	for _, key := range known {
 		size += len(key)
 	}
-	loss.Keys = slices.Clone(known)
-	for _, key := range returned.Keys {
+	for _, key := range returned {
 		if _, isKnown := slices.BinarySearchFunc(known, key, bytes.Compare); !isKnown && size < maxReturnedKeySize {
-			loss.Keys, size = append(loss.Keys, key), size+len(key)
+			merged, size = append(merged, key), size+len(key)
 		}
 	}
-	slices.SortFunc(loss.Keys, bytes.Compare)
-	loss.Keys = slices.CompactFunc(loss.Keys, bytes.Equal)
-	approvals := slices.Clone(h.approvals)
-	approvals[index].Loss = &loss
-	h.approvals = limitApprovals(approvals)
+	slices.SortFunc(merged, bytes.Compare)
+	return slices.CompactFunc(merged, bytes.Equal)
 }

@@ -60,7 +60,7 @@ const (
 	EventSeal
 	EventReader
 	EventApproval
-	// EventReturn adds its Loss to the approval after the last forced rebuild, and is stored without it.
+	// EventReturn adds its Loss to the approvals that have followed forced rebuilds, and is stored without it.
 	EventReturn
 )
 
