@@ -10,6 +10,9 @@ Found by an independent test of the stated limits.
 Both use the leader's rule for slow disks, which blames nobody if many nodes are slow. A stalled read could instead have made the disk unusable, like a stalled log. That lost because
 it is a local verdict: a stall of shared storage would take every node out of its write sets. Timing whole lookups lost too, since a large one on a slow disk takes long without any stall.
 
+**A regression.** An independent test of this fix delayed the table reads of all nodes, whose syncs stayed fast. The node that clients read from was impaired, since its peers timed only a sync.
+They now also read one sector of a table (`TestStalledReadOfAPeerCausesAReadOfATable`).
+
 **Tests.** `TestStalledTableReadCausesAFailover`, `TestHungDiskAfterSlowCommitsIsComparedWithItsPeers`, `TestDelaysOfAllNodesImpairNone` and `TestMonitorCoversEachReadOfALookup`.
 On real processes, reads succeeded again within 10 s of their stall. Writes resumed 24 s after the hang, which includes the last slow sync of the peers.
 

@@ -88,10 +88,12 @@ func newPrimaryRecord() *model.Record {
 	}
 }
 
-func startPrimary(t *testing.T) *queueDriver {
+func startPrimary(t *testing.T) *queueDriver { return startPrimaryWithOptions(t, newTestOptions()) }
+
+func startPrimaryWithOptions(t *testing.T, options Options) *queueDriver {
 	driver := &queueDriver{}
 	var err error
-	driver.node, err = Start(driver, newTestOptions())
+	driver.node, err = Start(driver, options)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, driver.node.Close()) })
 	driver.runUntilIdle()

@@ -23,6 +23,8 @@ type healthState struct {
 	linkChecks     []*linkCheck
 	// readStall is how long one read of a table has been running, once that has reached the stall timeout.
 	readStall time.Duration
+	// isProbingTables is set while the read of probeTables runs.
+	isProbingTables bool
 }
 
 func (n *Node) isImpaired() bool { return n.health.check.Impairment != wire.ImpairmentNone }
@@ -46,9 +48,28 @@ func (n *Node) tickHealth(now time.Duration) {
 // GetTableReads returns the monitor of the reads of the node's tables.
 func (n *Node) GetTableReads() *table.ReadMonitor { return &n.env.Tables.Store.Reads }
 
-// needsReference reports whether the disk may have hung. The leader can tell that from a general slowness only if idle peers time theirs.
+// needsReference reports whether the log may have hung. The leader can tell that from a general slowness only if idle peers time theirs.
 func (n *Node) needsReference() bool {
-	return n.health.readStall > 0 || time.Duration(n.log.stalledTickCount)*TickInterval > n.env.StallTimeout
+	return time.Duration(n.log.stalledTickCount)*TickInterval > n.env.StallTimeout
+}
+
+// probeTables reads from a table, because a peer's read has stalled. Storage that all nodes share may still sync fast, so only such a
+// read shows the leader that the peer is not alone.
+func (n *Node) probeTables() {
+	if n.health.isProbingTables {
+		return
+	}
+	for _, r := range n.replicas {
+		if partition, manifest := r.GetPartition(), r.GetManifest(); r.GetRole().IsMember() && len(manifest.Files) > 0 {
+			unpin := n.env.Tables.PinManifest(partition, manifest)
+			n.health.isProbingTables = true
+			n.driver.Go(func() { n.store.ProbeRead(partition, &manifest.Files[len(manifest.Files)-1]) }, func() {
+				n.health.isProbingTables = false
+				unpin()
+			})
+			return
+		}
+	}
 }
 
 // timeDisk measures how long the newest log record takes to become durable. An impaired node appends one for that. So does

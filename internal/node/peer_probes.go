@@ -136,6 +136,8 @@ func (n *Node) selectPaddingSize(now time.Duration) int {
 	switch isSuspected := len(n.health.check.Peers) > 0; {
 	case n.isImpaired():
 		return len(probePadding)
+	case n.health.readStall > 0:
+		return wire.ReadReferenceSize
 	case n.needsReference():
 		return 1
 	case now < probes.unpaddedUntil:
@@ -170,6 +172,9 @@ func (n *Node) handleProbe(from model.NodeID, probe *wire.PeerProbe) {
 	report.Heard = insertNode(report.Heard, from)
 	if !probe.IsEcho {
 		probe.IsEcho, n.health.isReferenceDue = true, n.health.isReferenceDue || len(probe.Padding) > 0 && len(probe.Padding) != wire.LargePacketSize
+		if len(probe.Padding) == wire.ReadReferenceSize {
+			n.probeTables()
+		}
 		n.driver.SendLive(from, probe)
 		return
 	}

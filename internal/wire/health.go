@@ -23,6 +23,9 @@ const (
 // LargePacketSize is the padding of a probe that fills a jumbo frame.
 const LargePacketSize = 10 << 10
 
+// ReadReferenceSize is the padding of a probe whose receiver also reads from one of its tables.
+const ReadReferenceSize = 2
+
 // PeerProbe measures the live connections between two nodes. It queues behind their replication messages.
 type PeerProbe struct {
 	// Run and SentAt identify the prober's run and a reading of its clock. The receiver returns them with IsEcho set.

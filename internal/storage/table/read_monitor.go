@@ -1,6 +1,11 @@
 package table
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+)
 
 // ReadMonitor finds a single read that does not end, also while other reads do. It counts ticks, so a pause of the process adds
 // nothing. The zero value is ready for use.
@@ -37,4 +42,12 @@ func (h *handle) readAt(buffer []byte, offset int64) (int, error) {
 func (h *handle) readDeviceAt(buffer []byte, offset int64) (int, error) {
 	defer h.store.Reads.StartRead().Add(-1)
 	return h.file.ReadDeviceAt(buffer, offset)
+}
+
+// ProbeRead reads one sector of file from the device, for its duration alone.
+func (s *Store) ProbeRead(partition model.PartitionID, file *model.TableFile) {
+	_ = s.useFile(partition, file, false, func(h *handle) error {
+		_, err := h.readDeviceAt(vfs.NewAlignedBuffer(vfs.SectorSize), 0)
+		return err
+	})
 }

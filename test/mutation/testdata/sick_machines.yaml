@@ -34,3 +34,9 @@
   replacement: 'vfs.FS(n.options.FS)'
   package: testing/incident
   test: TestCorruptInodeOfALogFile
+- name: peers_of_a_stalled_read_read_a_table
+  file: node/peer_probes.go
+  text: 'len(probe.Padding) == wire.ReadReferenceSize'
+  replacement: 'false'
+  package: node
+  test: TestStalledReadOfAPeerCausesAReadOfATable
