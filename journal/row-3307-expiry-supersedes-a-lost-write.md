@@ -19,6 +19,9 @@ expiries need no review. A lost expiry that nothing has replaced is applied unle
 | A marker record beside the key | Not built. A blind `SET` cannot remove it, so each increment would write two records, and the markers of deleted counters would stay |
 | The decrees in every partition, also without an approval | Not built. Every plain `EXPIRE` would become a transaction entry. It would decide the writes that precede the approval of a contradiction, whose strings and numbers are `undecidable` instead |
 
+**Gaps of the first fix.** An independent test of it found two, each after two approvals. The second loss's writes restated an expiry that they had only kept, which undid the first loss's `PERSIST`; such an expiry is now omitted, or
+the write withheld. And a lost delete counted as superseded if the counter had started from an absent key, although that start may precede the delete; the exception is removed.
+
 **Limits.** A write before cluster version 5 counts as an assignment. A write between a contradiction's loss and its approval supersedes a lost expiry that would have removed the key earlier.
 
 **Tests.** `TestOnlyAnAssignmentSupersedesALostWrite`, and `TestReplayWithoutAReviewLeavesTheStateOfAHistoryWithoutALoss`, which passed 40,000 random cases. The mutants are in `replay_inheritance.yaml`.

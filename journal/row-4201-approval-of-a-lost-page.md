@@ -9,6 +9,8 @@
 **Fix.** A page is a function of the blocks below it, and its parent proves the result. A read that finds no intact copy computes it, and a scrub stores the computed or cached page. If a mirrored block stays lost,
 the node drops the file's summary, pages and index blocks, so that its reads fail before the approval deletes their keys.
 
-**Tests.** `TestLossOfAMirroredBlockIsRepairedOrVisible` and `TestCachedPageIsRestoredAlthoughABlockBelowItIsBad`, with the mutants in `lost_pages.yaml`. `TestKeysBelowALostPageFailOnceItIsKnown` now also damages a block below its page.
+An independent test of the first fix found that a lost root stayed lost beside a lost leaf. The node now also computes such a page from the payload alone. After a failure, it does that again only in its next run.
+
+**Tests.** `TestAllPagesAreComputedFromThePayload`, `TestLossOfAMirroredBlockIsRepairedOrVisible` and `TestCachedPageIsRestoredAlthoughABlockBelowItIsBad`, with the mutants in `lost_pages.yaml`. `TestKeysBelowALostPageFailOnceItIsKnown` now also damages a block below its page.
 
 **Cost.** If a page cannot be computed, each read below it first reads up to 1 MiB.

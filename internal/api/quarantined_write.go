@@ -40,6 +40,8 @@ type QuarantinedWrite struct {
 	// ValueBelow is nonzero if the write has kept or extended a value, and no write from that decree on is known to have
 	// assigned it. Only the writes that follow an approval have it.
 	ValueBelow model.Decree `json:"value_below,omitempty"`
+	// ExpiryBelow is the same for an expiry that the write has kept.
+	ExpiryBelow model.Decree `json:"expiry_below,omitempty"`
 	// SharedPrefix is set for a record of a checkpoint whose transaction had further keys.
 	SharedPrefix model.SharedPrefix `json:"shared_prefix,omitempty"`
 	// Type and Length describe a collection. Its elements have its Incarnation; those with another are obsolete.
@@ -101,13 +103,21 @@ func DescribeWrite(entry *model.Entry, damaged []model.Decree) (write Quarantine
 	return write, cmp.Or(entry.Validate(), err)
 }
 
+// describeAssignment returns QuarantinedWrite.ValueBelow or ExpiryBelow.
+func describeAssignment(assignment model.Assignment) model.Decree {
+	switch {
+	case assignment == 0:
+		return 0
+	case assignment.HasFlag(model.AssignmentIsBound):
+		return 1
+	default:
+		return assignment.GetDecree() + 1
+	}
+}
+
 func describeOperation(operation model.Operation) QuarantinedWrite {
 	write := QuarantinedWrite{Operation: OperationSet, Key: operation.Key, Value: operation.Value, ExpiresAt: operation.ExpiresAt, SharedPrefix: operation.SharedPrefix}
-	if assignment := operation.Inheritance.Value; assignment.HasFlag(model.AssignmentIsBound) {
-		write.ValueBelow = 1
-	} else if assignment != 0 {
-		write.ValueBelow = assignment.GetDecree() + 1
-	}
+	write.ValueBelow, write.ExpiryBelow = describeAssignment(operation.Inheritance.Value), describeAssignment(operation.Inheritance.Expiry)
 	switch owner, incarnation, name, isOwned := model.ParseElementKey(operation.Key); {
 	case operation.Type.IsCollection():
 		header, _ := model.DecodeCollectionHeader(operation.Value) // A replay lists a collection without an incarnation.

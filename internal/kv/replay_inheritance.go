@@ -38,7 +38,7 @@ func (r *replayRun) hasInheritedValue(key *replayedKey, change *command.Change) 
 	target := r.findTarget(key, change)
 	assignment := target.GetAssignments().Value
 	switch {
-	case !target.Exists || assignment.HasFlag(model.AssignmentIsRemoval) && change.IsRemoval():
+	case !target.Exists:
 		return false
 	case r.mayLackInheritance(assignment) && mayBeComputed(key.Type, &target):
 		return true

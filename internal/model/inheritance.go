@@ -11,8 +11,6 @@ const (
 	assignmentIsEarlier Assignment = 1 << iota
 	// AssignmentIsBound is set if the decree is only an upper bound.
 	AssignmentIsBound
-	// AssignmentIsRemoval is set if the write has left nothing, so that the value has only the effects of later writes.
-	AssignmentIsRemoval
 	// AssignmentIsModified is set once a later write has computed another value from the assigned one.
 	AssignmentIsModified
 	assignmentFlagCount = iota

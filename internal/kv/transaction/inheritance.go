@@ -38,7 +38,7 @@ func (k *Key) GetElementAnnotations(name []byte) (annotations model.Annotations)
 	case !k.isNew():
 		annotations = k.transaction.source.FindElementAnnotations(k.collection, name)
 	case k.transaction.mayPrecedeReplay():
-		annotations.Inheritance.Value = model.NewAssignment(0, model.AssignmentIsRemoval)
+		annotations.Inheritance.Value = model.NewAssignment(0, 0)
 	}
 	annotations.Inheritance.Value = annotations.Inheritance.Value.AddFlag(model.AssignmentIsModified)
 	return annotations

@@ -143,6 +143,9 @@ func (b copyBuilder) getCopy(record *api.QuarantinedWrite) *lostTransaction {
 	if record.Operation != api.OperationCollection && record.ValueBelow != 0 {
 		t.ValueBelow = min(cmp.Or(t.ValueBelow, record.ValueBelow), record.ValueBelow)
 	}
+	if record.ExpiryBelow != 0 {
+		t.ExpiryBelow = min(cmp.Or(t.ExpiryBelow, record.ExpiryBelow), record.ExpiryBelow)
+	}
 	if t.addKey(record.Key); record.TableDecree == 0 {
 		t.withholdTransaction(model.ReplayLookup, OutcomeUndecidable, "the checkpoint has no decree for one of its records")
 	} else if api.ContainsKey(b.checkpoint.omitted, record.Key) {

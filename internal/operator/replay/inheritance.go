@@ -1,18 +1,29 @@
 package replay
 
-import "github.com/pinecrest-freight/salvor/internal/model"
+import (
+	"slices"
 
-// A write between two approvals may have kept or extended a value that lacks a write which the first approval has lost. A log has such a
-// command, unless it is a plain expiry. That and the record of a checkpoint have only the result, which must not replace the older write.
+	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
 
-const outdatedResultReason = "its value builds on one that lacks a write which an earlier approval has lost"
+// A write between two approvals may have kept a value or an expiry that lacks a write which the first approval has lost. A log has such a
+// command, unless it is a plain write. That and the record of a checkpoint have only the result, which must not replace the older write.
 
-// predatesWrite reports whether the value of c was assigned before older, which another approval has lost.
+const outdatedResultReason = "it has kept a value or an expiry that lacks a write which an earlier approval has lost"
+
+// predatesWrite reports whether the value or the expiry of c was assigned before older, which another approval has lost.
 func (c *candidate) predatesWrite(older *candidate) bool {
-	return c.ValueBelow != 0 && older.loss != c.loss && c.ValueBelow <= older.order.Decree && older.order.Decree < c.order.Decree
+	return c.skipsWrite(c.ValueBelow, older) || c.skipsWrite(c.ExpiryBelow, older)
 }
 
-// withholdOutdatedResults applies predatesWrite to transactions, which are in order.
+// skipsWrite is predatesWrite for what c has kept from below the decree assignedBelow, which may be 0.
+func (c *candidate) skipsWrite(assignedBelow model.Decree, older *candidate) bool {
+	return assignedBelow != 0 && older.loss != c.loss && assignedBelow <= older.order.Decree && older.order.Decree < c.order.Decree
+}
+
+// withholdOutdatedResults applies predatesWrite to transactions, which are in order. It precedes addExpiries, which must not state an
+// outdated expiry: the commands then keep the one that the older write leaves.
 func withholdOutdatedResults(transactions []*lostTransaction) {
 	lastWrites := map[string][]*candidate{} // One for each approval.
 	for _, t := range transactions {
@@ -22,6 +33,9 @@ func withholdOutdatedResults(transactions []*lostTransaction) {
 				if t.predatesWrite(older) {
 					t.withholdTransaction(model.ReplayLookup, OutcomeUndecidable, outdatedResultReason)
 				}
+				t.results = slices.DeleteFunc(t.results, func(result api.QuarantinedWrite) bool {
+					return string(result.Key) == string(key) && t.skipsWrite(result.ExpiryBelow, older)
+				})
 			}
 			if len(writes) > 0 && writes[len(writes)-1].loss == t.loss {
 				writes = writes[:len(writes)-1]

@@ -32,7 +32,7 @@ func TestOnlyAnAssignmentSupersedesALostWrite(t *testing.T) {
 		"increment to equal value":  {"SET k 4", "SET k 5", "INCR k", "", "undecidable => 5 -1", ""},
 		"increment of absent key":   {"", "SET k 7", "INCRBYFLOAT k 1", "", "undecidable => 1 -1", ""},
 		"increment after a delete":  {"SET k 500", "DEL k", "INCR k", "", "undecidable => 501 -1", ""},
-		"new counter":               {"", "SET k 7, DEL k", "INCR k", "", "superseded changed_since => 1 -1", "changed_since => 1 -1"},
+		"new counter":               {"", "SET k 7, DEL k", "INCR k", "", "superseded undecidable => 1 -1", "undecidable => 1 -1"},
 		"reset counter":             {"SET k 500", "SET k x", "DEL k, INCR k", "", "changed_since => 1 -1", ""},
 		"append":                    {"SET k old", "SET k new", "APPEND k x", "", "undecidable => oldx -1", ""},
 		"range":                     {"SET k old", "SET k new", "SETRANGE k 0 x", "", "undecidable => xld -1", ""},
@@ -117,6 +117,41 @@ func TestLostExpiryBetweenTwoApprovalsSupersedesNoAssignment(t *testing.T) {
 		p.loseWrites(test.first, false)
 		p.loseWrites(test.second, test.isFlushed)
 		require.Equal(t, test.expected, p.replayItems(Options{})+" => "+p.runCommands(stringQuery), "%+v", test)
+		p.cluster.Close()
+	}
+}
+
+func TestLostDeleteOfACounterFromAfterAnEarlierApprovalNeedsAReview(t *testing.T) {
+	p := newTestPartition(t)
+	defer p.cluster.Close()
+	p.loseWrites("SET other x", false)
+	p.runScript("INCRBY n 5, HSET h kept x, HINCRBY h f 5")
+	p.loseWrites("DEL n, HDEL h f", false)
+	p.runScript("INCR n, HINCRBY h f 1")
+	require.Equal(t, "applied undecidable undecidable", p.replayItems(Options{}))
+}
+
+func TestExpiryThatASecondLossHasKeptReplacesNoneOfTheFirst(t *testing.T) {
+	for _, test := range []struct {
+		kept, first, second string
+		isFlushed           bool
+		expected            string
+	}{
+		{"HSET k a x; PEXPIREAT k 5000", "PERSIST k", "HSET k b x", false, "applied applied => -1"},
+		{"RPUSH k a", "PEXPIREAT k 9000", "RPUSH k b; PEXPIREAT other 7000", false, "applied applied => 9000"},
+		{"RPUSH k a; PEXPIREAT k 5000", "PEXPIREAT k 9000", "RPUSH k b", false, "applied applied => 9000"},
+		{"RPUSH k a", "PEXPIREAT k 9000", "PEXPIREAT k 7000, RPUSH k b", false, "applied applied applied => 7000"},
+		{"HSET k a x; PEXPIREAT k 5000", "PERSIST k", "HSET k b x", true, "applied undecidable => -1"},
+		{"SET k a PXAT 5000", "SET k b", "SET k c KEEPTTL", false, "superseded undecidable => 5000"},
+		{"SET k a PXAT 5000", "SET k b", "SET k c KEEPTTL", true, "superseded undecidable => 5000"},
+		{"SET k a PXAT 5000", "SET k b;", "SET k c KEEPTTL", false, "applied undecidable => -1"},
+		{"SET k a PXAT 5000", "SET k b", "SET k c KEEPTTL;", false, "applied applied => -1"},
+	} {
+		p := newTestPartition(t)
+		p.runScript(test.kept)
+		p.loseWrites(test.first, test.isFlushed)
+		p.loseWrites(test.second, test.isFlushed)
+		require.Equal(t, test.expected, p.replayItems(Options{})+" => "+p.runCommands("PEXPIRETIME k"), "%+v", test)
 		p.cluster.Close()
 	}
 }

@@ -56,3 +56,19 @@ func TestCachedPageIsRestoredAlthoughABlockBelowItIsBad(t *testing.T) {
 	n.ScrubManifest(manifest, false)
 	require.Equal(t, []int64{1}, enginetest.GetBlockIndexes(n.GetLostBlocks(enginetest.Partition, manifest)))
 }
+
+func TestAllPagesAreComputedFromThePayload(t *testing.T) {
+	entries := enginetest.GenerateEntries(1500, 256, 1)
+	image, manifest := enginetest.BuildImage(t, 1024, entries)
+	c, file := enginetest.CloneCluster(t, image, 1), manifest.Files[0]
+	defer c.Close()
+	n, layout := c.Nodes[0], enginetest.GetLayout(file)
+	intact := n.ReadFile(file)
+	for block := layout.BlockCount - 1; layout.IsPage(block); block-- {
+		n.DamageBlock(file, block)
+	}
+	n.RequireContent(manifest, enginetest.ComputeContent(entries))
+	n.ScrubManifest(manifest, false)
+	require.Empty(t, n.GetLostBlocks(enginetest.Partition, manifest))
+	require.Equal(t, intact, n.ReadFile(file))
+}

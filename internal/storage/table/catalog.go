@@ -30,6 +30,8 @@ type catalogEntry struct {
 	// hasHadDamage is set once a block of the complete file was bad. Lookups then skip neither its digest pages nor its
 	// filter, so that the keys that fail are exactly those of a loss report.
 	hasHadDamage atomic.Bool
+	// hasFailedRebuild is set once the payload has failed to give a page above the leaves.
+	hasFailedRebuild atomic.Bool
 	// hasLostWrites is set when a sync fails, or the file is closed with writes whose failure nobody would
 	// learn of. A verification of the whole file clears it.
 	hasLostWrites atomic.Bool

@@ -40,7 +40,7 @@ func (v *Version) GetAssignments() model.Inheritance {
 	}
 	expiry := cmp.Or(v.Inheritance.Expiry, own)
 	if !v.Exists {
-		return model.Inheritance{Value: expiry.AddFlag(model.AssignmentIsRemoval), Expiry: expiry}
+		return model.Inheritance{Value: expiry, Expiry: expiry}
 	} else if incarnation := model.GetIncarnation(v.Type, v.Value); incarnation != 0 {
 		own = model.NewAssignment(incarnation, 0)
 	}

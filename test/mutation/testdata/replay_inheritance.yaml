@@ -72,7 +72,7 @@
   test: TestWriteBeforeTheApprovalOfAContradictionMayBuildOnAnOlderValue
 - name: lost_result_replaces_no_write_that_it_lacks
   file: operator/replay/inheritance.go
-  text: 'return c.ValueBelow != 0 &&'
+  text: 'return assignedBelow != 0 &&'
   replacement: 'return false &&'
   package: operator/replay
   test: TestLostExpiryBetweenTwoApprovalsSupersedesNoAssignment
@@ -82,3 +82,15 @@
   replacement: '&& false:'
   package: operator/replay
   test: TestWriteBeforeTheApprovalOfAContradictionMayBuildOnAnOlderValue
+- name: kept_expiry_is_not_stated_again
+  file: operator/replay/inheritance.go
+  text: '&& t.skipsWrite(result.ExpiryBelow, older)'
+  replacement: '&& false'
+  package: operator/replay
+  test: TestExpiryThatASecondLossHasKeptReplacesNoneOfTheFirst
+- name: result_with_an_outdated_expiry_is_withheld
+  file: operator/replay/inheritance.go
+  text: ' || c.skipsWrite(c.ExpiryBelow, older)'
+  replacement: ''
+  package: operator/replay
+  test: TestExpiryThatASecondLossHasKeptReplacesNoneOfTheFirst
