@@ -11,4 +11,4 @@ So it did when all nodes restarted with such clocks across an election, although
 
 **Tests.** `TestRunningNodeThatReachesANewLeaderLateOpensADispute`, `TestMembersDisputeTheClocksOfRestartedNodes`, `TestOneWrongMemberDisputesNothingAfterARestart`.
 
-**Cost.** After a restart of all nodes, two members with the same wrong time raise `clock_jumped`, which then needs `clock confirm`. If the members are wrong too, a time that is committed before the running node answers stays.
+**Cost.** After a restart of all nodes, two members with the same wrong time raise `clock_jumped`, until they are corrected ([row 4104](row-4104-corrected-members-keep-a-dispute.md)). If the members are wrong too, a time that is committed before the running node answers stays.

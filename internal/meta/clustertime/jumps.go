@@ -45,6 +45,7 @@ func (k *Keeper) updateClocks(votes []Offset, own Offset) {
 	k.isMedianDecisive = k.isMedianDecisive && (k.clock.upper-wall).Abs() <= maxFollowedStep
 	if trusted.isStarted {
 		trusted.followWallClock(wall, k.isMedianDecisive, k.Now())
+		k.reviewMemberDispute(wall)
 	} else {
 		k.startTrustedClock(wall, votes)
 	}
@@ -58,7 +59,10 @@ func (k *Keeper) updateClocks(votes []Offset, own Offset) {
 // startTrustedClock trusts no median of votes that all differ, unless an earlier leader has left a time.
 func (k *Keeper) startTrustedClock(wall Offset, votes []Offset) {
 	trusted := &k.trusted
-	trusted.startAt(wall, cmp.Or(k.getRemainingJump(wall), k.measureLeadOverMembers(wall)), k.Now())
+	storedJump := k.getRemainingJump(wall)
+	lead, _ := k.measureLeadOverMembers(wall)
+	trusted.startAt(wall, cmp.Or(storedJump, lead), k.Now())
+	k.isDisputedByMembers = storedJump == 0 && lead != 0
 	isInherited := len(trusted.witnesses) > 0 || trusted.getJump() != 0
 	closeVotes := slices.DeleteFunc(slices.Clone(votes), func(vote Offset) bool { return (vote - wall).Abs() > Tolerance })
 	if k.clock.IsAgreed() && (isInherited || len(closeVotes) >= 2) {
@@ -71,13 +75,23 @@ func (k *Keeper) startTrustedClock(wall Offset, votes []Offset) {
 
 // measureLeadOverMembers returns how far wall is ahead of the members' clocks, if those of two machines agree on another time.
 // After a restart of every node, they are the only second opinion.
-func (k *Keeper) measureLeadOverMembers(wall Offset) time.Duration {
-	if members := k.listMemberClocks(maxReadingDelay); IsDecisive(members) {
-		if lower, upper := GetMedians(members); wall < lower-maxFollowedStep || wall > upper+maxFollowedStep {
-			return wall - lower
-		}
+func (k *Keeper) measureLeadOverMembers(wall Offset) (lead time.Duration, isKnown bool) {
+	members := k.listMemberClocks(maxReadingDelay)
+	if !IsDecisive(members) {
+		return 0, false
 	}
-	return 0
+	if lower, upper := GetMedians(members); wall < lower-maxFollowedStep || wall > upper+maxFollowedStep {
+		return wall - lower, true
+	}
+	return 0, true
+}
+
+// reviewMemberDispute ends a jump that only the members' clocks have shown, once those agree with wall.
+func (k *Keeper) reviewMemberDispute(wall Offset) {
+	k.isDisputedByMembers = k.isDisputedByMembers && k.trusted.isUnwitnessed && k.trusted.getJump() != 0
+	if lead, isKnown := k.measureLeadOverMembers(wall); k.isDisputedByMembers && isKnown && lead == 0 {
+		k.trusted.offset = wall
+	}
 }
 
 // getRemainingJump returns the part of the stored jump that wall may still have. The rest of its distance from the committed time

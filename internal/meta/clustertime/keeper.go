@@ -40,7 +40,9 @@ type Keeper struct {
 	isWitnessHeard map[model.NodeID]bool
 	// isRestart is set unless the leadership began before the bootstrap. isMedianDecisive is set while the votes agree on the offset of clock.
 	isRestart, isMedianDecisive bool
-	sentRenewals                map[model.NodeID]sentRenewals
+	// isDisputedByMembers is set while the jump of trusted is the distance from the members' wall clocks at its start.
+	isDisputedByMembers bool
+	sentRenewals        map[model.NodeID]sentRenewals
 	// readings holds each node's last reported wall clock, and offsets the last one that was certainly not late. An offset
 	// is a vote, so it ends when its node is down or a later reading contradicts it.
 	readings, offsets map[model.NodeID]Offset

@@ -24,7 +24,7 @@ type memberReading struct {
 
 // NeedsMemberClocks reports whether the driver must call HandleMemberClock, several times in each memberReadingLifetime.
 func (k *Keeper) NeedsMemberClocks() bool {
-	return k.needsMemberClocks || (len(k.readings) == 0 || !k.trusted.isStarted) && k.hasMembersOnTwoMachines()
+	return k.needsMemberClocks || k.isDisputedByMembers || (len(k.readings) == 0 || !k.trusted.isStarted) && k.hasMembersOnTwoMachines()
 }
 
 // HandleMemberClock records that the wall clock of the named member, which may be this one, showed wallTime (Unix nanoseconds) after requestedAt.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -242,24 +243,57 @@ func TestLargeJumpAheadAfterARestartNeedsAConfirmation(t *testing.T) {
 	})
 }
 
+// readAfterALateWitness restarts all but node c with clocks a year ahead, and connects c after beforeHeal. It reads a key that is not due,
+// and again after the correction of the clocks.
+func (s *scenario) readAfterALateWitness(beforeHeal func()) (first, last *sim.Call) {
+	write := s.writeExpiringKey(time.Hour)
+	s.Run(observationPeriod)
+	s.cutFromMeta(s.c)
+	s.DeposeLeader(0)
+	s.killNodes(s.a, s.b)
+	s.ShiftAllWallClocks(year)
+	s.c.ShiftWallClock(-year)
+	s.ElectLeader()
+	s.startNodes(s.a, s.b)
+	s.Run(2 * observationPeriod)
+	beforeHeal()
+	s.Heal()
+	s.Run(2 * observationPeriod)
+	s.waitUntilHealthy()
+	first = s.Request(s.getServer().ID, wire.OperationGet, write.Key)
+	s.c.ShiftWallClock(year)
+	s.jumpAllClocks(-year)
+	last = s.Get(write.Key)
+	require.True(s.t, last.IsOK())
+	return first, last
+}
+
 func TestRunningNodeThatReachesANewLeaderLateOpensADispute(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
-		write := s.writeExpiringKey(time.Hour)
+		first, last := s.readAfterALateWitness(func() {})
+		require.Equal(s.t, wire.StatusTryAgain, first.Response.Status)
+		require.True(s.t, last.Response.Found)
+	})
+}
+
+func TestRunningNodeThatMissesTheFirstLeaderAfterAWrongStart(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		_, last := s.readAfterALateWitness(s.replaceMetadataLeader)
+		knownbug.ExpectSymptom(s.t, 4105, !last.Response.Found, "the key has expired for good")
+	})
+}
+
+func TestCorrectionOfTheMembersEndsTheirDispute(t *testing.T) {
+	runVariants(t, sim.Options{}, clockErrors, func(s *scenario, clockError time.Duration) {
+		s.configureMembers("member0:1")
+		s.SetFollowerClocks(sim.FollowerClock{Error: clockError}, sim.FollowerClock{Error: clockError})
+		s.restartWithShiftedClocks(0)
 		s.Run(observationPeriod)
-		s.cutFromMeta(s.c)
-		s.DeposeLeader(0)
-		s.killNodes(s.a, s.b)
-		s.ShiftAllWallClocks(year)
-		s.c.ShiftWallClock(-year)
-		s.ElectLeader()
-		s.startNodes(s.a, s.b)
-		s.Run(2 * observationPeriod)
-		s.Heal()
-		s.Run(2 * observationPeriod)
-		s.requireRefusedRead(write)
-		s.c.ShiftWallClock(year)
-		s.jumpAllClocks(-year)
-		s.requireValues(write)
+		require.True(s.t, s.HasClockJump())
+		s.SetFollowerClocks(sim.FollowerClock{}, sim.FollowerClock{})
+		s.Run(observationPeriod)
+		require.False(s.t, s.HasClockJump())
+		s.requireValues(s.writeExpiringKey(time.Hour))
 	})
 }
 

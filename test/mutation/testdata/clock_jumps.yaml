@@ -102,8 +102,8 @@
   test: TestRunningNodeThatReachesANewLeaderLateOpensADispute
 - name: members_dispute_restarted_nodes
   file: meta/clustertime/jumps.go
-  text: 'return wall - lower'
-  replacement: 'return 0'
+  text: 'return wall - lower, true'
+  replacement: 'return 0, true'
   package: testing/incident
   test: TestMembersDisputeTheClocksOfRestartedNodes
 - name: commits_admit_no_further_steps
@@ -118,3 +118,9 @@
   replacement: ''
   package: testing/incident
   test: TestJumpOfAllClocksInARunningCluster
+- name: corrected_members_end_their_dispute
+  file: meta/clustertime/jumps.go
+  text: 'isKnown && lead == 0'
+  replacement: 'isKnown && lead == 0 && false'
+  package: testing/incident
+  test: TestCorrectionOfTheMembersEndsTheirDispute
