@@ -59,4 +59,6 @@ func TestUnreadRepliesAreNoUnansweredCommands(t *testing.T) {
 	defer p.mutex.Unlock()
 	p.appendCommand(&command{pendingKeyCount: 1})
 	require.True(t, p.hasCapacity())
+	require.NoError(t, reader.Close())
+	p.waitUntil(func() bool { return p.writingBytes == 0 }) // The fixture requires that all memory is released.
 }
