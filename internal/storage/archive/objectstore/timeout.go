@@ -11,10 +11,16 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 )
 
-// probeIntervalDivisor spaces the requests to a hung store by a share of the hang's duration. Each may keep its slot for good.
-const probeIntervalDivisor = 4
+const (
+	// progressTimeout ends a request without progress. An upload gets one second more for each minTransferRate bytes, for its final sync.
+	progressTimeout = time.Minute
+	// maxReadPieceSize is the part of a read that counts as progress.
+	maxReadPieceSize = 1 << 20
+	// probeIntervalDivisor spaces the requests to a hung store by a share of the hang's duration. Each may keep its slot for good.
+	probeIntervalDivisor = 4
+)
 
-// timedStore gives the timeouts of S3 to a store whose calls cannot be cancelled, such as a directory on a hung mount. A call that
+// timedStore gives timeouts to a store whose calls cannot be cancelled, such as a directory on a hung mount. A call that
 // has timed out continues, and may still take effect.
 type timedStore struct {
 	ctx   context.Context
@@ -50,24 +56,28 @@ func (s *timedStore) noteTimeout(startedAt time.Time) {
 	}
 }
 
-func (s *timedStore) runRequest(timeout time.Duration, request func() error) error {
+// runRequest starts timeout again at each value of progress, which may be nil.
+func (s *timedStore) runRequest(timeout time.Duration, progress <-chan struct{}, request func() error) error {
 	if err := s.admitRequest(); err != nil {
 		return err
 	}
-	startedAt, result := time.Now(), make(chan error, 1)
+	result := make(chan error, 1)
 	go func() {
 		err := request()
 		s.noteReturn()
 		result <- err
 	}()
-	select {
-	case err := <-result:
-		return err
-	case <-s.ctx.Done():
-		return s.ctx.Err()
-	case <-time.After(timeout):
-		s.noteTimeout(startedAt)
-		return fmt.Errorf("the directory has not answered a request within %v", timeout)
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-s.ctx.Done():
+			return s.ctx.Err()
+		case <-progress:
+		case <-time.After(timeout):
+			s.noteTimeout(time.Now().Add(-timeout))
+			return fmt.Errorf("the directory has made no progress with a request for %v", timeout)
+		}
 	}
 }
 
@@ -75,6 +85,8 @@ func (s *timedStore) runRequest(timeout time.Duration, request func() error) err
 type revocableReader struct {
 	mutex  sync.Mutex
 	reader io.ReaderAt
+	// progress has a capacity of 1, and receives a value at each read.
+	progress chan struct{}
 }
 
 func (r *revocableReader) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -82,6 +94,10 @@ func (r *revocableReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	defer r.mutex.Unlock()
 	if r.reader == nil {
 		return 0, os.ErrClosed
+	}
+	select {
+	case r.progress <- struct{}{}:
+	default:
 	}
 	return r.reader.ReadAt(buffer, offset)
 }
@@ -93,23 +109,28 @@ func (r *revocableReader) revokeAccess() {
 }
 
 func (s *timedStore) Put(name string, content *io.SectionReader) error {
-	reader, size := &revocableReader{reader: content}, content.Size()
+	reader, size := &revocableReader{reader: content, progress: make(chan struct{}, 1)}, content.Size()
 	defer reader.revokeAccess()
-	return s.runRequest(getTransferTimeout(size), func() error { return s.store.Put(name, io.NewSectionReader(reader, 0, size)) })
+	return s.runRequest(progressTimeout+time.Duration(size/minTransferRate)*time.Second, reader.progress, func() error {
+		return s.store.Put(name, io.NewSectionReader(reader, 0, size))
+	})
 }
 
 func (s *timedStore) ReadAt(name string, buffer []byte, offset int64) error {
-	private := make([]byte, len(buffer))
-	err := s.runRequest(getTransferTimeout(int64(len(buffer))), func() error { return s.store.ReadAt(name, private, offset) })
-	if err == nil {
-		copy(buffer, private)
+	private := make([]byte, min(len(buffer), maxReadPieceSize))
+	for start := 0; start == 0 || start < len(buffer); start += maxReadPieceSize {
+		piece := private[:min(len(private), len(buffer)-start)]
+		if err := s.runRequest(progressTimeout, nil, func() error { return s.store.ReadAt(name, piece, offset+int64(start)) }); err != nil {
+			return err
+		}
+		copy(buffer[start:], piece)
 	}
-	return err
+	return nil
 }
 
 func (s *timedStore) List(directory string) ([]archive.Object, error) {
 	var objects []archive.Object
-	if err := s.runRequest(listingTimeout, func() (err error) {
+	if err := s.runRequest(progressTimeout, nil, func() (err error) {
 		objects, err = s.store.List(directory)
 		return err
 	}); err != nil {
@@ -119,5 +140,5 @@ func (s *timedStore) List(directory string) ([]archive.Object, error) {
 }
 
 func (s *timedStore) Delete(names []string) error {
-	return s.runRequest(listingTimeout, func() error { return s.store.Delete(names) })
+	return s.runRequest(progressTimeout, nil, func() error { return s.store.Delete(names) })
 }

@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"os"
@@ -72,8 +73,8 @@ func TestTimedOutCallUsesNoMemoryOfItsCaller(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mount, buffer := newHangingMount(), make([]byte, 1)
 		store := &timedStore{ctx: t.Context(), store: mount}
-		require.ErrorContains(t, store.ReadAt("object", buffer, 0), "within 10s")
-		require.ErrorContains(t, store.Put("object", io.NewSectionReader(strings.NewReader("content"), 0, 7)), "within 10s")
+		require.ErrorContains(t, store.ReadAt("object", buffer, 0), "no progress with a request for 1m0s")
+		require.ErrorContains(t, store.Put("object", io.NewSectionReader(strings.NewReader("content"), 0, 7)), "no progress with a request for 1m0s")
 		close(mount.release)
 		synctest.Wait()
 		require.Equal(t, []byte{0}, buffer)
@@ -89,6 +90,40 @@ func TestInterruptionEndsARequestToAHungMount(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		require.ErrorIs(t, (&timedStore{ctx: ctx, store: mount}).ReadAt("object", make([]byte, 1), 0), context.DeadlineExceeded)
+	})
+}
+
+// slowMount transfers 64 KiB a second, and reads the low byte of each offset divided by 251.
+type slowMount struct{ archive.Store }
+
+const slowMountRate = 64 << 10
+
+func (slowMount) ReadAt(_ string, buffer []byte, offset int64) error {
+	time.Sleep(time.Duration(len(buffer)) * time.Second / slowMountRate)
+	for index := range buffer {
+		buffer[index] = byte((offset + int64(index)) / 251)
+	}
+	return nil
+}
+
+func (slowMount) Put(_ string, content *io.SectionReader) error {
+	for offset := int64(0); offset < content.Size(); offset += slowMountRate {
+		if _, err := io.CopyN(io.Discard, content, min(slowMountRate, content.Size()-offset)); err != nil {
+			return err
+		}
+		time.Sleep(time.Second)
+	}
+	return nil
+}
+
+func TestSlowMountCausesNoTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &timedStore{ctx: t.Context(), store: slowMount{}}
+		expected, actual := make([]byte, 8<<20+5), make([]byte, 8<<20+5)
+		require.NoError(t, slowMount{}.ReadAt("object", expected, 7))
+		require.NoError(t, store.ReadAt("object", actual, 7))
+		require.True(t, bytes.Equal(expected, actual))
+		require.NoError(t, store.Put("object", io.NewSectionReader(bytes.NewReader(actual), 0, int64(len(actual)))))
 	})
 }
 
