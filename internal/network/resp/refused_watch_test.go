@@ -1,6 +1,13 @@
 package resp
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
+)
 
 func TestTransactionAfterARefusedWatchThatTheClientHasRead(t *testing.T) {
 	f := startFixture(t)
@@ -17,4 +24,15 @@ func TestRefusedWatchDiscardsTheTransactionThatWasSentWithIt(t *testing.T) {
 	client := startFixture(t).dialServer()
 	client.sendInput("CLIENT SETINFO LIB-NAME redis-py\nWATCH\nMULTI\nPING\nEXEC\n")
 	client.requireLines(`\+OK`, "-ERR .*", `\+OK`, queued, "-EXECABORT .*")
+}
+
+func TestTransactionAfterARefusedWatchOfAnUnnamedLibrary(t *testing.T) {
+	client := startFixture(t).dialServer()
+	client.sendInput("WATCH\n")
+	client.requireLines("-ERR .*")
+	client.sendInput("MULTI\nPING\nEXEC\n")
+	client.requireLines(`\+OK`, queued)
+	reply, err := client.reader.ReadString('\n')
+	require.NoError(t, err)
+	knownbug.ExpectSymptom(t, 3013, strings.HasPrefix(reply, "-EXECABORT"), "the next, unrelated transaction is discarded")
 }
