@@ -41,6 +41,10 @@ Rewriting each file without its replaced records was not built: such a file is n
 
 The test now runs every seed, and passed 24 of 24 in both variants.
 
+**Unequal disks with a node down.** A later independent test filled the smaller of the two other disks to its last byte, and `DEL` was refused. A node that was alone in its reserve refused nothing, because its
+partitions could continue without it. A write set of two cannot, so its members now count alone once less than a quarter of their tables is free. Counting the whole reserve refused overwrites that an absent copy's pin delays (`TestOneFullDiskInAWriteSetOfTwoStillAcceptsDeletes`). The cost: while a node is in its reserve, the restart of a peer
+makes its partitions refuse values.
+
 **Limit.** A disk needs room for its smallest merge: the run above the oldest, and one step.
 
 **Tests.** `TestSalvageAwaitsDiskSpace`, `TestDeletesFreeAFullClusterWhileANodeIsDown`, `TestExpiriesFreeAFullClusterWhileANodeIsDown`, `TestDelayedMergeKeepsItsSpace`, `TestValuesWaitForAMergeThatWouldLoseItsSpace`,

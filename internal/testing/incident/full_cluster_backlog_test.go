@@ -153,3 +153,19 @@ func TestPrimaryLearnsOfSpaceThatItsIdleBackupsGain(t *testing.T) {
 		s.pollUntil(2*time.Second, "a value is accepted", func() bool { return s.Request(s.a.ID, wire.OperationSet, "new").IsOK() })
 	})
 }
+
+// The partition cannot continue without b, so b must keep its reserve although a has space.
+func TestOneFullDiskInAWriteSetOfTwoStillAcceptsDeletes(t *testing.T) {
+	runScript(t, smallDiskOptions, func(s *scenario) {
+		s.dropReplica(s.c)
+		s.SetValueSize(fillingValueSize)
+		s.b.Disk.SetFreeBytes(new(int64(smallDiskSize)))
+		refusal, keyCount := s.writeUntilRefused(maxFillingKeyCount)
+		require.NotNil(s.t, refusal)
+		require.Contains(s.t, refusal.Response.Detail, "the disk of "+getName(s.b)+" is full")
+		for index := range keyCount * 3 / 10 {
+			s.pollUntil(time.Minute, "the key is deleted", func() bool { return s.RouteRequest(wire.OperationDelete, formatFillingKey(index)).IsOK() })
+		}
+		s.waitUntilValueIsAccepted()
+	})
+}
