@@ -15,6 +15,9 @@ The timeout in `approve_losses` was not reproduced. That step's time is proporti
 exceed its 2 minutes. No hang was found in 66 runs of that drill, 18 of them with random stalls of up to 6 s.
 
 **Fix.** `.ci/run` keeps temporary files on tmpfs, and the drills always do. Power cuts, bad sectors and slow disks were already simulated above the file system. Each operation of a small drill
-takes 2 ms more, so that faults still strike during syncs. No timeout, load, seed or check has changed.
+takes 2 ms more, and of the promise check 1 ms, so that faults still strike during syncs. No timeout, load, seed or check has changed.
 
 **Cost.** The tests need about 4 GB of `/dev/shm`. In CI, only `test/kernel` uses real file systems.
+
+**Two faulty tests** showed in repeated runs under load. `TestPageRanksLossesAndKeepsTheFocus` could read the focus between a change of the nodes, which removes the reports, and the next diagnosis.
+In seed 9, `TestInterruptedRestoreContinues` required no alarm 0.1 s before the retry that ends a true one. Each now waits for that event.

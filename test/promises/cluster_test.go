@@ -163,6 +163,7 @@ func (c *cluster) tryCommand(arguments ...string) (bool, any) {
 func (c *cluster) startCluster(nodeCount int, flags ...string) {
 	c.runLocal(fmt.Sprintf("up --nodes %d --racks %d --partitions %d --recovery %s --set isolation_timeout=%v",
 		nodeCount, rackCount, c.record.PartitionCount, c.mode, isolationTimeout), strings.Join(flags, " "))
+	c.runLocal("limit --disk-latency 1ms all") // On tmpfs, a power cut would almost never strike during a sync.
 	c.nodes, c.addresses = nil, map[string]string{}
 	for _, node := range c.getStatus().Nodes {
 		c.nodes, c.addresses[node.Name] = append(c.nodes, node.Name), node.ClientAddress

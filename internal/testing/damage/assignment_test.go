@@ -210,7 +210,22 @@ func TestLostMetadataBlockNeverExposesAnOlderValue(t *testing.T) {
 		c, file := startLayeredCluster(t, 0)
 		block := firstMirrored + int64(index)
 		c.applyAssignment(7, func(*sim.Node, int) []fault.Sector { return c.listBlockSectors(file, block) })
+		if layout.IsPage(block) { // The blocks below a page determine it.
+			c.requireRecovery()
+			return outcomeRecovered
+		}
 		c.requireBlockLoss(c.requireBlockReport(file, []int64{block}), c.listKeys()[4:40])
 		return "reported exactly the lost block"
 	})
+}
+
+func TestLostPageOverALostBlockNeverExposesAnOlderValue(t *testing.T) {
+	c, file := startLayeredCluster(t, 0)
+	layout, err := table.NewLayout(file)
+	require.NoError(t, err)
+	root := layout.BlockCount - 1
+	c.applyAssignment(7, func(*sim.Node, int) []fault.Sector {
+		return slices.Concat(c.listBlockSectors(file, 0), c.listBlockSectors(file, root))
+	})
+	c.requireBlockLoss(c.requireBlockReport(file, []int64{root}), c.listKeys()[4:40])
 }

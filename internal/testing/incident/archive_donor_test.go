@@ -277,6 +277,8 @@ func TestInterruptedRestoreContinues(t *testing.T) {
 		"new leader":      func(s *scenario, _ *sim.Node) { s.ElectLeader() },
 		"node loses the store": func(s *scenario, node *sim.Node) {
 			s.setStoreFate(sim.StoreFails, 0, func(request sim.StoreRequest) bool { return request.Node == node && s.GetRecord(0).Sealed })
+			s.Run(5 * time.Second)
+			s.waitUntilHealthy() // The alarm of a failed upload lasts until its next attempt, about 1 s after the store has returned.
 		},
 	}
 	runVariants(t, sim.Options{Nodes: 6, Configure: configureDonor}, variants, func(s *scenario, interrupt func(*scenario, *sim.Node)) {
@@ -294,8 +296,6 @@ func TestInterruptedRestoreContinues(t *testing.T) {
 		s.Run(time.Duration(s.seed%4) * 30 * time.Millisecond)
 		interrupt(s, restorer)
 		s.Run(5 * time.Second)
-		s.waitUntilHealthy()
-		s.Run(observationPeriod) // The alarm of a failed upload lasts until its next attempt, about 1 s after the store has returned.
 		s.verifyLosslessRecovery()
 	})
 }
