@@ -95,10 +95,14 @@ func (k *Keeper) reviewMemberDispute(wall Offset) {
 }
 
 // getRemainingJump returns the part of the stored jump that wall may still have. The rest of its distance from the committed time
-// counts as an outage. So does all of it, if the clocks have gone back by most of the jump.
+// counts as an outage. If the clocks have gone back by most of the jump, that was either their correction or another slow start, so
+// the result is a jump back from the later time. A jump beyond maxExpiryDelay, which would refuse writes, counts as corrected.
 func (k *Keeper) getRemainingJump(wall Offset) time.Duration {
 	jump, distance := k.State.ClockJump, k.Now()+wall-toDuration(k.State.Time)
 	if distance < jump/2 {
+		if jump > 0 && jump <= maxExpiryDelay {
+			return distance - jump
+		}
 		return 0
 	}
 	return min(jump, distance)

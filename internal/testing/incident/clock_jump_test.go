@@ -340,3 +340,16 @@ func TestSmallStepsBetweenCommitsAddUpToAJump(t *testing.T) {
 		s.requireValues(write)
 	})
 }
+
+func TestSecondSlowStartBeforeAConfirmationShortensNoTTL(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.restartWithShiftedClocks(-2 * time.Hour)
+		s.Run(observationPeriod)
+		s.jumpAllClocks(2 * time.Hour)
+		s.restartWithShiftedClocks(-2 * time.Hour)
+		write := s.writeExpiringKey(time.Hour)
+		s.jumpAllClocks(2 * time.Hour)
+		s.confirmClockJump(0)
+		s.requireValues(write)
+	})
+}

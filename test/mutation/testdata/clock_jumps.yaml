@@ -124,3 +124,9 @@
   replacement: 'isKnown && lead == 0 && false'
   package: testing/incident
   test: TestCorrectionOfTheMembersEndsTheirDispute
+- name: restart_keeps_the_later_time
+  file: meta/clustertime/jumps.go
+  text: 'return distance - jump'
+  replacement: 'return 0'
+  package: testing/incident
+  test: TestSecondSlowStartBeforeAConfirmationShortensNoTTL
