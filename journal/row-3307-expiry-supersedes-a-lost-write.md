@@ -27,3 +27,6 @@ the write withheld. And a lost delete counted as superseded if the counter had s
 **Tests.** `TestOnlyAnAssignmentSupersedesALostWrite`, and `TestReplayWithoutAReviewLeavesTheStateOfAHistoryWithoutALoss`, which passed 40,000 random cases. The mutants are in `replay_inheritance.yaml`.
 
 **Cost.** A new format of operations and table records in cluster version 5. After an approval, such a record takes 2 to 20 more bytes, and a plain `EXPIRE` copies its value once more. More lost writes of counters need a review.
+
+A test of that change showed that a string then came back without any expiry, if the first loss's expiry had passed before the replay. Such a write of the second loss is now `undecidable`
+(`TestExpiryThatASecondLossHasKeptReplacesNoneOfTheFirst`).

@@ -22,25 +22,36 @@ func (c *candidate) skipsWrite(assignedBelow model.Decree, older *candidate) boo
 	return assignedBelow != 0 && older.loss != c.loss && assignedBelow <= older.order.Decree && older.order.Decree < c.order.Decree
 }
 
+// mayReviveString reports whether t has kept the expiry of the string key, and older may leave one. If that has passed, the commands of t
+// would create the key without any.
+func (t *lostTransaction) mayReviveString(key api.Text, older *lostTransaction) bool {
+	keepsExpiry := slices.ContainsFunc(t.results, func(result api.QuarantinedWrite) bool {
+		return string(result.Key) == string(key) && result.Operation == api.OperationSet && t.skipsWrite(result.ExpiryBelow, &older.candidate)
+	})
+	return keepsExpiry && !slices.ContainsFunc(older.results, func(result api.QuarantinedWrite) bool {
+		return string(result.Key) == string(key) && result.ExpiresAt == 0
+	})
+}
+
 // withholdOutdatedResults applies predatesWrite to transactions, which are in order. It precedes addExpiries, which must not state an
 // outdated expiry: the commands then keep the one that the older write leaves.
 func withholdOutdatedResults(transactions []*lostTransaction) {
-	lastWrites := map[string][]*candidate{} // One for each approval.
+	lastWrites := map[string][]*lostTransaction{} // One for each approval.
 	for _, t := range transactions {
 		for _, key := range t.keys {
 			writes := lastWrites[string(key)]
 			for _, older := range writes {
-				if t.predatesWrite(older) {
+				if t.predatesWrite(&older.candidate) || t.mayReviveString(key, older) {
 					t.withholdTransaction(model.ReplayLookup, OutcomeUndecidable, outdatedResultReason)
 				}
 				t.results = slices.DeleteFunc(t.results, func(result api.QuarantinedWrite) bool {
-					return string(result.Key) == string(key) && t.skipsWrite(result.ExpiryBelow, older)
+					return string(result.Key) == string(key) && t.skipsWrite(result.ExpiryBelow, &older.candidate)
 				})
 			}
 			if len(writes) > 0 && writes[len(writes)-1].loss == t.loss {
 				writes = writes[:len(writes)-1]
 			}
-			lastWrites[string(key)] = append(writes, &t.candidate)
+			lastWrites[string(key)] = append(writes, t)
 		}
 	}
 }

@@ -146,6 +146,8 @@ func TestExpiryThatASecondLossHasKeptReplacesNoneOfTheFirst(t *testing.T) {
 		{"SET k a PXAT 5000", "SET k b", "SET k c KEEPTTL", true, "superseded undecidable => 5000"},
 		{"SET k a PXAT 5000", "SET k b;", "SET k c KEEPTTL", false, "applied undecidable => -1"},
 		{"SET k a PXAT 5000", "SET k b", "SET k c KEEPTTL;", false, "applied applied => -1"},
+		{"SET k a PXAT 9000", "PEXPIREAT k 5000;", "SET k c KEEPTTL;", false, "applied undecidable => 5000"},
+		{"SET k 0 PXAT 5000", "INCR k", "INCR k", false, "applied undecidable => 5000"},
 	} {
 		p := newTestPartition(t)
 		p.runScript(test.kept)

@@ -84,8 +84,8 @@
   test: TestWriteBeforeTheApprovalOfAContradictionMayBuildOnAnOlderValue
 - name: kept_expiry_is_not_stated_again
   file: operator/replay/inheritance.go
-  text: '&& t.skipsWrite(result.ExpiryBelow, older)'
-  replacement: '&& false'
+  text: "&& t.skipsWrite(result.ExpiryBelow, &older.candidate)\n\t\t\t\t})"
+  replacement: "&& false\n})"
   package: operator/replay
   test: TestExpiryThatASecondLossHasKeptReplacesNoneOfTheFirst
 - name: result_with_an_outdated_expiry_is_withheld
