@@ -41,10 +41,6 @@ Rewriting each file without its replaced records was not built: such a file is n
 
 The test now runs every seed, and passed 24 of 24 in both variants.
 
-**Unequal disks with a node down.** A later independent test filled the smaller of the two other disks to its last byte, and `DEL` was refused. A node that was alone in its reserve refused nothing, because its
-partitions could continue without it. A write set of two cannot, so its members now count alone once less than a quarter of their tables is free. Counting the whole reserve refused overwrites that an absent copy's pin delays (`TestOneFullDiskInAWriteSetOfTwoStillAcceptsDeletes`). The cost: while a node is in its reserve, the restart of a peer
-makes its partitions refuse values.
-
 **Limit.** A disk needs room for its smallest merge: the run above the oldest, and one step.
 
 **Tests.** `TestSalvageAwaitsDiskSpace`, `TestDeletesFreeAFullClusterWhileANodeIsDown`, `TestExpiriesFreeAFullClusterWhileANodeIsDown`, `TestDelayedMergeKeepsItsSpace`, `TestValuesWaitForAMergeThatWouldLoseItsSpace`,
@@ -52,3 +48,7 @@ makes its partitions refuse values.
 
 **Cost.** A node whose merges lag counts as full earlier, until they have caught up. Both rules count overwrites as new data. A salvage waits on a full disk. Merges without space rewrite the oldest run several times.
 An `Ack` grows by up to 10 bytes, and its fields need cluster version 5.
+
+**Open: unequal disks with a node down.** A later independent test filled the smaller of the two other disks to its last byte, and `DEL` was refused. A node that is alone in its reserve refuses nothing, although
+a write set of two cannot continue without it. f277647f made such a node refuse values, and was reverted: the permitted stop of any peer then made all its partitions read-only, the healthy ones too.
+A fix must refuse only in the write sets of two, and let the others drop the node. `TestOneFullDiskInAWriteSetOfTwoStillAcceptsDeletes` is the expected failure.

@@ -28,8 +28,6 @@ type Session struct {
 	// renewedAt is at or after the start of the run's lease, and formerRenewedAt of every earlier run's.
 	renewedAt, formerRenewedAt time.Duration
 	stats                      wire.NodeStats
-	// freeBytes is that of the last wire.RebuildReport.
-	freeBytes int64
 	// exit is the last report of a failed run.
 	exit wire.ExitReport
 

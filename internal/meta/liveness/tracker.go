@@ -154,9 +154,6 @@ func (t *Tracker) NoteHeartbeat(session *Session, connection uint64, heartbeat *
 	if heartbeat.Applied.Epoch == t.State.Applied.Epoch && heartbeat.Applied.Term > t.State.TermOffset {
 		session.applied = max(session.applied, heartbeat.Applied.Index)
 	}
-	if heartbeat.Rebuild != nil {
-		session.freeBytes = heartbeat.Rebuild.FreeBytes
-	}
 	if heartbeat.Stats.DiskUnusable != session.stats.DiskUnusable {
 		session.unavailableSince = t.Now()
 		t.observer.PlanPartitions(session.partitions)

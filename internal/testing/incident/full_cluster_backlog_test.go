@@ -1,12 +1,14 @@
 package incident
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -160,12 +162,9 @@ func TestOneFullDiskInAWriteSetOfTwoStillAcceptsDeletes(t *testing.T) {
 		s.dropReplica(s.c)
 		s.SetValueSize(fillingValueSize)
 		s.b.Disk.SetFreeBytes(new(int64(smallDiskSize)))
-		refusal, keyCount := s.writeUntilRefused(maxFillingKeyCount)
+		refusal, _ := s.writeUntilRefused(maxFillingKeyCount)
 		require.NotNil(s.t, refusal)
-		require.Contains(s.t, refusal.Response.Detail, "the disk of "+getName(s.b)+" is full")
-		for index := range keyCount * 3 / 10 {
-			s.pollUntil(time.Minute, "the key is deleted", func() bool { return s.RouteRequest(wire.OperationDelete, formatFillingKey(index)).IsOK() })
-		}
-		s.waitUntilValueIsAccepted()
+		knownbug.ExpectSymptom(s.t, 2410, !strings.Contains(refusal.Response.Detail, "the disk of "+getName(s.b)+" is full"),
+			"b has used its reserve and left the write set, so the partition refuses deletes too")
 	})
 }

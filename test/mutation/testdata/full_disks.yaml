@@ -6,7 +6,7 @@
   test: TestDeletesFreeAFullCluster
 - name: one_full_disk_refuses_no_value
   file: meta/liveness/full_nodes.go
-  text: ' && (t.hasPeerThatUsesReserve(session) || t.mustKeepReserve(session))'
+  text: ' && t.hasPeerThatUsesReserve(session)'
   replacement: ''
   package: testing/incident
   test: TestOneFullDiskRefusesNoValue

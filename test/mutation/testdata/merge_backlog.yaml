@@ -40,9 +40,3 @@
   replacement: 'false &&'
   package: network/transport
   test: TestClientCannotDeclareMillionsOfElements
-- name: member_of_a_write_set_of_two_keeps_its_reserve
-  file: meta/liveness/full_nodes.go
-  text: 'return len(members) == 2 &&'
-  replacement: 'return len(members) == 9 &&'
-  package: testing/incident
-  test: TestOneFullDiskInAWriteSetOfTwoStillAcceptsDeletes
