@@ -158,6 +158,16 @@ func TestExpiryThatASecondLossHasKeptReplacesNoneOfTheFirst(t *testing.T) {
 	}
 }
 
+func TestLaterWriteThatKeepsTheExpirySupersedesNoLostPersist(t *testing.T) {
+	p := newTestPartition(t)
+	defer p.cluster.Close()
+	p.runScript("SET k a PXAT 5000")
+	p.loseWrites("PERSIST k", false)
+	p.loseWrites("SET k b KEEPTTL", false)
+	p.runScript("SET k c KEEPTTL")
+	require.Equal(t, "superseded undecidable", p.replayItems(Options{}))
+}
+
 // The partition has continued without the lost writes before any approval, so those records have no inheritance.
 func TestWriteBeforeTheApprovalOfAContradictionMayBuildOnAnOlderValue(t *testing.T) {
 	p := newTestPartition(t)

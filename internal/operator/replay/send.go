@@ -143,6 +143,10 @@ func (r *lossReplay) sendWrite(ctx context.Context, write *candidate) (Outcome, 
 	}
 	if slices.ContainsFunc(write.versions, write.predatesWrite) {
 		write.isUncertain, write.reviewReason = true, outdatedResultReason
+		// A later write of the key may have kept the outdated expiry too, so it does not settle the older writes.
+		if !write.isInferred && slices.ContainsFunc(write.versions, func(older *candidate) bool { return write.skipsWrite(write.ExpiryBelow, older) }) {
+			return OutcomeUndecidable, nil
+		}
 	}
 	if skipped := r.findSkippedWrite(write); skipped != nil {
 		write.isUncertain = true
