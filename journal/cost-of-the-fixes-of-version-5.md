@@ -10,3 +10,13 @@
 | Write p50 before the event, ms | 297 (289-358) | 305 (295-330) |
 
 The ranges overlap, so no cost shows. The host withheld CPU time in the first run of 2832b2e1. The write latency of a small cluster was not measured.
+
+The same method, for the later fixes of clocks, replays, revocations and sick machines:
+
+| | b4377cd3 | 6115136f |
+| --- | --- | --- |
+| Time to writable, s | 2.74 (2.68-3.04) | 2.61 (2.39-3.40) |
+| Three copies, s | 7.73 (7.25-8.18) | 7.30 (6.33-10.72) |
+| Write p50 before the event, ms | 307 (299-344) | 305 (281-365) |
+
+These ranges overlap too. The host withheld most CPU time in the slowest run of each program.

@@ -133,6 +133,8 @@ func (k *Keeper) AdvanceClusterTime() {
 	current, jump := k.getEarlierTime(), k.getJumpToStore()
 	// The next leader can derive a time that is ahead of the wall clocks only from the last commit.
 	isUnrecoverable := k.clock.IsAgreed() && min(k.clock.GetLead(k.Now()), k.Now()-k.nextCommitAt) > maxElectionRewind
+	// After a restart it derives the later time from that commit too, so a stored jump must not age.
+	isUnrecoverable = isUnrecoverable || jump > 0 && k.clock.IsAgreed() && k.Now()-k.nextCommitAt > maxElectionRewind
 	if (current.HasPassed(k.awaited) || isUnrecoverable || jump != k.State.ClockJump) && k.Now() >= k.nextCommitAt && !k.IsHalted() {
 		k.proposals.Next.Time, k.awaited, k.nextCommitAt = max(k.proposals.Next.Time, current), 0, k.Now()+timeCommitInterval
 		k.proposals.Next.ClockJump = jump

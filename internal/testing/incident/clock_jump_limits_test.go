@@ -44,3 +44,29 @@ func TestScanDuringAJumpAhead(t *testing.T) {
 		knownbug.ExpectSymptom(s.t, 4108, s.ScanPage(0, "", 100, 0).Status == wire.StatusTryAgain, "a key whose expiry is in dispute fails the scan")
 	})
 }
+
+// readAfterASecondSlowStart starts the clocks slow by clockError twice, uptime after an unconfirmed correction. It then writes a key with
+// half of clockError to live, and reads that after the second correction.
+func (s *scenario) readAfterASecondSlowStart(clockError, uptime time.Duration) *sim.Call {
+	s.restartWithShiftedClocks(-clockError)
+	s.Run(observationPeriod)
+	s.jumpAllClocks(clockError)
+	s.Run(uptime)
+	s.restartWithShiftedClocks(-clockError)
+	write := s.writeExpiringKey(clockError / 2)
+	s.jumpAllClocks(clockError)
+	s.confirmClockJump(0)
+	return s.Get(write.Key)
+}
+
+func TestSecondSlowStartLongAfterACorrectionShortensNoTTL(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		require.True(s.t, s.readAfterASecondSlowStart(3*time.Minute, 2*time.Minute).Response.Found)
+	})
+}
+
+func TestSecondStartWithClocksThatAreADaySlow(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		knownbug.ExpectSymptom(s.t, 4106, !s.readAfterASecondSlowStart(24*time.Hour, 0).Response.Found, "the key has expired early")
+	})
+}
