@@ -163,11 +163,21 @@ func (c *cluster) tryCommand(arguments ...string) (bool, any) {
 func (c *cluster) startCluster(nodeCount int, flags ...string) {
 	c.runLocal(fmt.Sprintf("up --nodes %d --racks %d --partitions %d --recovery %s --set isolation_timeout=%v",
 		nodeCount, rackCount, c.record.PartitionCount, c.mode, isolationTimeout), strings.Join(flags, " "))
-	c.runLocal("limit --disk-latency 1ms all") // On tmpfs, a power cut would almost never strike during a sync.
+	c.runLocal("limit --disk-latency", baseDiskLatency, "all")
 	c.nodes, c.addresses = nil, map[string]string{}
 	for _, node := range c.getStatus().Nodes {
 		c.nodes, c.addresses[node.Name] = append(c.nodes, node.Name), node.ClientAddress
 	}
+}
+
+// baseDiskLatency is that of a disk without a fault. On tmpfs, a power cut would otherwise almost never strike during a sync.
+const baseDiskLatency = "1ms"
+
+// removeFaultLimits removes every limit of the space-separated targets, except baseDiskLatency.
+func (c *cluster) removeFaultLimits(targets string) {
+	c.t.Helper()
+	c.runLocal("limit", targets)
+	c.runLocal("limit --disk-latency", baseDiskLatency, targets)
 }
 
 // runLocal runs "salvor local" with the space-separated words of the arguments.

@@ -177,5 +177,5 @@ func runFailoversWithSlowDisks(c *cluster) {
 		c.waitUntilHealthy()
 		c.runCommand(nil, "checkpoint", "--wait", "2s")
 	}
-	c.runLocal("limit nodes")
+	c.removeFaultLimits("nodes")
 }

@@ -135,7 +135,7 @@ func runFailedAndFullDisks(c *cluster) {
 	c.runLocal("power-cut --torn", c.chooseTargets("r", rackCount, 2))
 	c.runLocal("start all")
 	c.runLoadFor(1000, 2000)
-	c.runLocal("limit", targets)
+	c.removeFaultLimits(targets)
 }
 
 // runFullDisksServeReads fills every disk. A node with a full disk is still a witness and a lone reader.
@@ -153,7 +153,7 @@ func runFullDisksServeReads(c *cluster) {
 	c.runLoadFor(2000, 2000)
 	c.runCommand(nil, "recover")
 	c.requireSuccess("GET", c.getKeys()[:50], c.nodes...)
-	c.runLocal("limit nodes")
+	c.removeFaultLimits("nodes")
 }
 
 func runMetadataFaults(c *cluster) {
@@ -205,7 +205,7 @@ func runInterruptedRecovery(c *cluster) {
 		c.runLocal(c.chooseOne("kill", "power-cut --torn"), leader)
 		c.runLocal("start", leader)
 	}
-	c.runLocal("limit all")
+	c.removeFaultLimits("all")
 	c.requireExitCode(0, nil, "recover", "--wait", "1m")
 	c.recordSeals()
 	for _, partition := range diagnosed {

@@ -56,7 +56,7 @@ func runApprovalOutlivesItsCopies(c *cluster) {
 	}
 	c.runLocal("kill", strings.Join(replicas, " "))
 	c.runLocal("wipe", strings.Join(replicas, " "))
-	c.runLocal("limit", block.formerNode)
+	c.removeFaultLimits(block.formerNode)
 	c.approveUntilHealthy(nil)
 }
 

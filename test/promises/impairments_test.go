@@ -18,7 +18,7 @@ type impairment func(c *cluster, node string) (endFault func())
 func newLimitFault(flags string) impairment {
 	return func(c *cluster, node string) func() {
 		c.runLocal("limit", flags, node)
-		return func() { c.runLocal("limit", node) }
+		return func() { c.removeFaultLimits(node) }
 	}
 }
 

@@ -62,7 +62,7 @@ func runMassRecovery(c *cluster) {
 			_ = tool.Process.Kill() // The tool may have exited already.
 			_ = tool.Wait()
 		}
-		c.runLocal("limit all")
+		c.removeFaultLimits("all")
 		c.restoreService()
 	}
 	// On a slow machine, the handoffs may have finished during restoreService.

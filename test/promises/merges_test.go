@@ -147,7 +147,7 @@ func runPowerCutsDuringMerges(c *cluster) {
 		c.runLocal("power-cut --torn", c.chooseOne(targets, c.chooseOne(partition.Replicas...)))
 		c.restoreService()
 	}
-	c.runLocal("limit nodes")
+	c.removeFaultLimits("nodes")
 	c.readFromEachReplica(id)
 }
 
@@ -161,6 +161,6 @@ func runFullDisksDuringMerges(c *cluster) {
 	c.runLocal("power-cut --torn", c.chooseOne("nodes", c.chooseOne(replicas...)))
 	c.runLocal("start nodes")
 	c.runLoadFor(2000, 3000)
-	c.runLocal("limit nodes")
+	c.removeFaultLimits("nodes")
 	c.readFromEachReplica(id)
 }

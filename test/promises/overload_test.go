@@ -79,5 +79,5 @@ func runOverload(c *cluster) {
 	counts, overloadedCount := c.countOverloadOutcomes()
 	c.t.Log("large writes:", counts, "refused for an overload:", overloadedCount)
 	assert.Positive(c.t, counts[succeeded], "acknowledged large writes")
-	c.runLocal("limit nodes")
+	c.removeFaultLimits("nodes")
 }

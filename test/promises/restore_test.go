@@ -330,7 +330,7 @@ func runInterruptedAndRepeatedRestore(c *cluster) {
 			c.runLocal("power-cut --torn", c.chooseOne("all", "metas", "nodes"))
 			c.runLocal("start all")
 		}
-		c.runLocal("limit all")
+		c.removeFaultLimits("all")
 	})
 	c.restoreService()
 	c.stopLoad = c.startLoad(false)

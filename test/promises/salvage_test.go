@@ -236,7 +236,7 @@ func runInterruptedSalvage(c *cluster) {
 		c.runLocal(c.chooseOne("kill", "power-cut --torn"), strings.Join(targets, " "))
 	}
 	c.waitUntilDown(targets...)
-	c.runLocal("limit nodes")
+	c.removeFaultLimits("nodes")
 	c.requireSalvage(block)
 }
 
@@ -394,7 +394,7 @@ func runMissedApprovalWithSlowLink(c *cluster) {
 	for deadline := time.Now().Add(2 * isolationTimeout); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
 		c.executeOnKeys(reader, "GET", block.damagedKeys[:2])
 	}
-	c.runLocal("limit", block.formerNode)
+	c.removeFaultLimits(block.formerNode)
 	c.requireSuccess("PUT", c.getKeys(block.partition), reader) // The former copy is the second replica.
 }
 

@@ -33,7 +33,7 @@ func newSingleNodeFaults(faults ...string) func(*cluster) {
 			fault.To = c.getTime()
 			c.record.SingleFaults = append(c.record.SingleFaults, fault)
 		}
-		c.runLocal("limit nodes")
+		c.removeFaultLimits("nodes")
 	}
 }
 
@@ -76,7 +76,7 @@ func runWritesAreLoggedOnce(c *cluster) {
 		c.runLocal("start all")
 		c.waitUntilHealthy()
 	}
-	c.runLocal("limit nodes")
+	c.removeFaultLimits("nodes")
 	c.stopLoad()
 	c.restoreService()
 	partitions := c.getPartitions("partitions")
