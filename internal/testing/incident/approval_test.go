@@ -217,7 +217,7 @@ func TestLoneReaderAwaitsTheIsolationOfAWrittenOffPrimary(t *testing.T) {
 	options := sim.Options{Configure: func(settings *config.Settings) { settings.IsolationTimeout = 12 * time.Second }}
 	runScript(t, options, func(s *scenario) {
 		s.dropReplica(s.c)
-		s.Run(time.Second) // The leader drops c as a mark holder too.
+		s.Run(time.Second) // Without a leader, a primary whose mark holders are down or changing acknowledges no write, and the test needs one.
 		s.cutFromMeta(s.a)
 		s.cutFromMeta(s.b)
 		s.startNodes(s.c)

@@ -51,7 +51,6 @@ func TestPartitionRecoversFromSyncsThatOutlastTheStallTimeout(t *testing.T) {
 func TestEquallySlowDisksCauseNoRepeatedReopening(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		require.LessOrEqual(s.t, s.countBallotsWithSlowDisks(4*time.Second, 3000), 4, "a partition whose disks are all very slow reopens repeatedly")
-		s.Run(8 * time.Second) // The slow operations in flight may cause one more stall.
 		s.verifyLosslessRecovery()
 	})
 }
