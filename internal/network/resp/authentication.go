@@ -14,6 +14,9 @@ import (
 // maxUnauthenticatedCommands bounds the commands that a connection may send before a successful AUTH.
 const maxUnauthenticatedCommands = 32
 
+// maxUnauthenticatedBytes bounds the memory of one such command, so that it takes none of the memory that connections share.
+const maxUnauthenticatedBytes = 16 << 10
+
 var errNoAuth = errors.New("NOAUTH authentication is required: send AUTH, or HELLO with AUTH")
 
 // handleAuth knows only the user "default". Without credentials it answers as Redis does without a password.

@@ -76,6 +76,17 @@ func TestUnauthenticatedConnectionIsLimitedInCommands(t *testing.T) {
 	require.Equal(t, maxUnauthenticatedCommands, strings.Count(string(replies), "WRONGPASS"))
 }
 
+// The refusal precedes the end of the command, so the node holds none of its further arguments.
+func TestUnauthenticatedCommandIsLimitedInMemory(t *testing.T) {
+	f := startSecureServer(t, defaultLimits)
+	argument := "$4096\r\n" + strings.Repeat("k", 4096) + "\r\n"
+	for _, name := range []string{"WATCH", "CLIENT", "HELLO"} {
+		client := f.dialServer()
+		client.sendInput("*4000\r\n$%d\r\n%s\r\n%s", len(name), name, strings.Repeat(argument, 5))
+		client.requireLines("-(NOAUTH|ERR wrong number) .*")
+	}
+}
+
 func TestPlaintextAndSilentClientsAreDisconnected(t *testing.T) {
 	limits := defaultLimits
 	limits.clientTimeout = 100 * time.Millisecond

@@ -255,6 +255,8 @@ func (c *connection) readArgument(command *command, description string, limit in
 		return nil, nil, err
 	case length > limit:
 		return nil, fmt.Errorf("ERR %s has %d bytes, limit is %d", description, length, limit), nil
+	case !c.authenticated && command.heldBytes+size > maxUnauthenticatedBytes:
+		return nil, errNoAuth, nil
 	case command.argumentBytes+length > maxCommandBytes:
 		return nil, fmt.Errorf("ERR command is larger than the limit of %d bytes", maxCommandBytes), nil
 	case command.heldBytes+size <= unrefusedBytes:

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 )
@@ -16,6 +17,19 @@ func (s *session) isGoRedis() bool {
 func (s *session) isIORedis() bool { return strings.HasPrefix(s.labels.libraryName, "ioredis") }
 
 func (s *session) isRedisPy() bool { return strings.HasPrefix(s.labels.libraryName, "redis-py") }
+
+// hasLibraryVersion reports whether the client has stated at least that version of its library.
+func (s *session) hasLibraryVersion(minMajor, minMinor int) bool {
+	var major, minor int
+	_, _ = fmt.Sscanf(s.labels.libraryVersion, "%d.%d", &major, &minor)
+	return major > minMajor || major == minMajor && minor >= minMinor
+}
+
+// isIORedisCluster reports whether the handshake or the keys identify the cluster client of ioredis. With RESP3, the
+// standalone client of version 6 asks for notifications by default.
+func (s *session) isIORedisCluster() bool {
+	return s.isIORedis() && !s.hasRequestedNotifications && (s.protocol == 3 && s.hasLibraryVersion(6, 0) || s.slots.tracker.isProven())
+}
 
 // resendRule says after which errors a library's resend would repeat or reorder other commands.
 type resendRule uint8

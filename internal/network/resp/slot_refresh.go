@@ -125,8 +125,4 @@ func (c *connection) checkRedirection(command *command, isAlone bool) error {
 }
 
 // reconnectsAfterRedirection reports whether ioredis has version 6.2 or later, which replaces a connection after a MOVED to the same node.
-func (s *session) reconnectsAfterRedirection() bool {
-	var major, minor int
-	_, _ = fmt.Sscanf(s.labels.libraryVersion, "%d.%d", &major, &minor)
-	return major > 6 || major == 6 && minor >= 2
-}
+func (s *session) reconnectsAfterRedirection() bool { return s.hasLibraryVersion(6, 2) }

@@ -109,6 +109,9 @@ type slotTracker struct {
 	hasForeignKey bool
 }
 
+// isProven reports whether the recent keys are those of a cluster client.
+func (t *slotTracker) isProven() bool { return t.evidenceBits >= requiredEvidenceBits }
+
 func (t *slotTracker) noteSlot(slot int, moves *slotMoves, now time.Duration) slotFinding {
 	if moves == nil {
 		return slotUnremarkable
@@ -118,7 +121,7 @@ func (t *slotTracker) noteSlot(slot int, moves *slotMoves, now time.Duration) sl
 	if t.moves != moves {
 		t.moves, t.bitsPerSlot, t.hasForeignKey = moves, moves.computeEvidenceBits(t.start), false
 	}
-	switch isProven, ownedUntil := t.evidenceBits >= requiredEvidenceBits, moves.ownedUntil[slot]; {
+	switch isProven, ownedUntil := t.isProven(), moves.ownedUntil[slot]; {
 	case ownedUntil < t.start && isProven && moves.movedAt[slot] >= t.start:
 		return slotOrphaned
 	case ownedUntil < t.start:

@@ -1,4 +1,5 @@
 // Runs pipelines and transactions with default settings. Usage: transactions.js PORT cluster|standalone TAG ioredis|node-redis.
+import assert from "node:assert";
 import { Cluster, Redis } from "ioredis";
 import { WatchError, createClient, createCluster } from "redis";
 
@@ -18,10 +19,13 @@ if (library === "ioredis") {
   for (let count = 0; count < 2; count++) {
     addResult(await client.multi().call(...once).rpush(events, "sorted").hset(key, "status", "sorted").exec());
   }
+  // The cluster client could send EXEC to another node than WATCH.
+  if (mode === "cluster") await assert.rejects(client.watch(key), /^ReplyError: ERR WATCH is refused/);
+  const watcher = mode === "cluster" ? new Redis(address) : client;
   for (const hasConflict of [true, false]) {
-    await client.watch(key);
+    await watcher.watch(key);
     if (hasConflict) await client.hset(key, "status", "held");
-    addResult(await client.multi().rpush(events, "delivered").exec());
+    addResult(await watcher.multi().rpush(events, "delivered").exec());
   }
 } else {
   const client = await (mode === "cluster" ? createCluster({ rootNodes: [{ socket: address }] }) : createClient({ socket: address })).connect();
