@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -59,7 +60,12 @@ func (f *Feed) pollNode(ctx context.Context, link *feedLink) (hasAnswered bool, 
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
 	if software.Max < model.FeedVersion {
-		f.cancel(fmt.Errorf("%w: the feed needs cluster version %d, and node %s supports at most %d", ErrInvalid, model.FeedVersion, link.address.Name, software.Max))
+		err := fmt.Errorf("%w: the feed needs cluster version %d, and node %s supports at most %d", ErrInvalid, model.FeedVersion, link.address.Name, software.Max)
+		// Only a server shows the cluster's version. A decommissioned node can outlast the upgrade.
+		if _, servers := f.client.router.ListAddresses(); slices.Contains(servers, int(link.address.Node)) {
+			f.cancel(err)
+		}
+		return false, err
 	}
 	for response := (*wire.FeedResponse)(nil); ctx.Err() == nil; hasAnswered = true {
 		select {

@@ -149,6 +149,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 		s.PublishRoutes(s.service.NewRoutingReply())
 	})
 	if options.Credential != nil {
+		go s.watchCertificate(running, options.Credential)
 		go s.loop.runTicks(running, clientExpiryInterval, func() {
 			s.service.SetClientExpiries(options.Credential.ListPeerExpiries(credentials.RoleClient))
 		})

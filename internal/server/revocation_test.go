@@ -99,7 +99,7 @@ func TestRevocationNeedsAPlausibleTime(t *testing.T) {
 
 func TestRenewalEndsTheExpiryConditionWithoutARestart(t *testing.T) {
 	c := startTestCluster(t, true)
-	identities := []credentials.Identity{{Role: credentials.RoleMeta, Name: "m0"}, {Role: credentials.RoleNode, Name: "n1"}}
+	identities := []credentials.Identity{{Role: credentials.RoleMeta, Name: "m0"}, {Role: credentials.RoleNode, Name: "n1"}, {Role: credentials.RoleClient, Name: "client"}}
 	waitForExpiryCount := func(expected int) {
 		require.Eventually(t, func() bool {
 			status, err := c.openAdminClient("reader").GetStatus(t.Context())
@@ -112,11 +112,11 @@ func TestRenewalEndsTheExpiryConditionWithoutARestart(t *testing.T) {
 			return err == nil && count == expected
 		}, testTimeout, 50*time.Millisecond)
 	}
-	require.NoError(t, credentials.Renew(c.Cluster, time.Hour, append(identities, credentials.Identity{Role: credentials.RoleClient, Name: "client"})...))
+	require.NoError(t, credentials.Renew(c.Cluster, time.Hour, identities...))
 	store, err := client.Open(t.Context(), c.file)
 	require.NoError(t, err)
+	defer func() { require.NoError(t, store.Close()) }()
 	waitForExpiryCount(3)
-	require.NoError(t, store.Close())
 	require.NoError(t, credentials.Renew(c.Cluster, credentials.DefaultValidity, identities...))
 	waitForExpiryCount(0)
 }

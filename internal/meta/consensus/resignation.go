@@ -106,6 +106,18 @@ func (m *Member) FindBestConnectedPeer() (name string, clientCount int) {
 	return name, clientCount
 }
 
+// ResignToQuorum ends this member's leadership of term if the other live members that isEligible accepts by name are a quorum.
+// It needs no new connection, but this member may win the election.
+func (m *Member) ResignToQuorum(term uint64, isEligible func(name string) bool) (hasResigned bool) {
+	active := m.machine.active.Load()
+	if active == nil || active.term != term ||
+		!m.getConfiguration().hasQuorum(func(id string) bool { return m.isPeerLive(id) && isEligible(getServerName(id)) }) {
+		return false
+	}
+	active.membership.instance.resignLeadership(active)
+	return true
+}
+
 // TransferLeadership asks successor to campaign at once, if this member still leads term.
 func (m *Member) TransferLeadership(term uint64, successor string) {
 	if active := m.machine.active.Load(); active != nil && active.term == term {

@@ -43,6 +43,16 @@ func (r *Registry) SetCertificateExpiry(name string, expiry time.Time) {
 	r.certificateExpiries[name] = expiry
 }
 
+// ListValidCertificates returns the processes whose last presented certificate has not expired at now.
+func (r *Registry) ListValidCertificates(now time.Time) (names []string) {
+	for name, expiry := range r.certificateExpiries {
+		if expiry.After(now) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // SetClientExpiries records, by name, when the certificates of the connected Go clients expire.
 func (r *Registry) SetClientExpiries(expiries map[string]time.Time) { r.clientExpiries = expiries }
 

@@ -31,7 +31,8 @@ type openConnection struct {
 
 func (o *openConnection) getPeer() Identity { return getIdentity(o.peerChains[0][0]) }
 
-// WatchPeer takes over conn, and closes it once CheckPeer refuses its peer.
+// WatchPeer takes over conn, and closes it once CheckPeer refuses its peer, or the certificate of a client or command expires.
+// A client also closes its connections to members when its certificate is renewed, because their warning rests on the handshake.
 func (c *Credential) WatchPeer(conn *tls.Conn) Conn { return c.WatchListener(conn, "", nil) }
 
 // WatchListener is WatchPeer for a connection to address, which was dialed with config.
@@ -53,13 +54,24 @@ func (c *Credential) WatchListener(conn *tls.Conn, address string, config *tls.C
 			_ = conn.NetConn().Close()
 		}
 	}
-	return Conn{conn, c.addObserver(&policyObserver{connection: open, notify: func(_, current *Policy) {
-		if err := current.CheckPeer(open.peerChains); errors.Is(err, errRetired) && c.Role.isProcess() && open.getPeer().Role.isProcess() {
+	peer, closeConn := open.getPeer(), func() { _ = conn.NetConn().Close() }
+	removeObserver := c.addObserver(&policyObserver{connection: open, notify: func(_, current *Policy) {
+		if err := current.CheckPeer(open.peerChains); errors.Is(err, errRetired) && c.Role.isProcess() && peer.Role.isProcess() {
 			time.AfterFunc(RetirementDelay, closeIfRefused)
 		} else if err != nil {
 			go closeIfRefused()
+		} else if c.Role == RoleClient && peer.Role == RoleMeta && open.presented != nil && !open.presented.Equal(current.certificate.Leaf) {
+			go closeConn()
 		}
-	}})}
+	}})
+	if peer.Role.isProcess() {
+		return Conn{conn, removeObserver}
+	}
+	expiry := time.AfterFunc(time.Until(computeExpiryTime(state.VerifiedChains)), closeConn)
+	return Conn{conn, func() {
+		expiry.Stop()
+		removeObserver()
+	}}
 }
 
 // WatchRequest calls cancel once CheckPeer refuses chains, until stop is called. cancel must not block.

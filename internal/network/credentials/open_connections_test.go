@@ -87,3 +87,19 @@ func TestClientLeavesARevokedServer(t *testing.T) {
 		require.True(t, isClosed())
 	})
 }
+
+func TestConnectionOfAClientEndsWithItsCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := credentialstest.NewCluster(t)
+		require.NoError(t, credentials.Renew(cluster, time.Hour,
+			credentials.Identity{Role: credentials.RoleClient, Name: "client"}, credentials.Identity{Role: credentials.RoleNode, Name: "n1"}))
+		n0 := credentialstest.Load(t, cluster, "n0")
+		isClientClosed := connectPipe(t, credentialstest.Load(t, cluster, "client"), n0)
+		isNodeClosed := connectPipe(t, credentialstest.Load(t, cluster, "n1"), n0)
+		time.Sleep(time.Hour - time.Second)
+		require.False(t, isClientClosed())
+		time.Sleep(2 * time.Second)
+		require.True(t, isClientClosed())
+		require.False(t, isNodeClosed(), "the node may have renewed its certificate since the handshake")
+	})
+}
