@@ -114,7 +114,7 @@ func (m *Member) ResignToQuorum(term uint64, isEligible func(name string) bool) 
 		!m.getConfiguration().hasQuorum(func(id string) bool { return m.isPeerLive(id) && isEligible(getServerName(id)) }) {
 		return false
 	}
-	active.membership.instance.resignLeadership(active)
+	active.membership.resignLeadership(active)
 	return true
 }
 
