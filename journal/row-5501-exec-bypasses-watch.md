@@ -22,3 +22,15 @@ The error names the remedy, a standalone client.
 On real processes with the drain, the cluster clients lost no update, since each `WATCH` was refused, and standalone clients lost none in 8,579 transactions.
 
 **Cost.** A program that watches on the cluster client needs a second client. So does a standalone one of version 6 with `maintNotifications: "disabled"`, or it removes that option.
+
+## node-redis
+
+The same test found lost updates with `WATCH` on a `nodeClient` of node-redis's cluster client: up to 38 of 96 clients during a `drain`. When a push takes a node's last slot, the
+library moves that connection's queued commands to another node, after its own check of the watch. No fix was built, since each candidate fails:
+
+| Candidate | Why not |
+| --- | --- |
+| Refuse the `WATCH` | That connection has the handshake of a standalone client, and may use any key |
+| Withhold the push from a connection with a watch | The push of any other node has the same effect |
+| Leave the node one slot | The library would keep a dead node for good. Moving that slot later has the same race |
+| Refuse transactions without a watch after such a push | Each rolling restart would fail ordinary transactions, which this library never resends |

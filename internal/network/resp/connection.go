@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -49,6 +50,8 @@ type connection struct {
 	// readDeadline is zero between commands, and is set by the first read inside one.
 	readDeadline time.Time
 	isInCommand  bool
+	// execDeadline ends awaitsExecAfterPause. It is zero before a pause.
+	execDeadline time.Time
 	// lastArrivalTime is that of the previous command, or zero.
 	lastArrivalTime time.Duration
 	// lastCursor is that of the last SCAN reply. It outlasts its eviction from the cursorTable.
@@ -76,10 +79,35 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	}
 	_ = c.socket.SetReadDeadline(c.readDeadline)
 	// This check follows the call above, which may have replaced the deadline that Server.Close or a pause set.
-	if err := cmp.Or(c.server.readCtx.Err(), c.client.period.Err()); err != nil {
-		return 0, err
+	count, err := 0, cmp.Or(c.server.readCtx.Err(), c.client.period.Err())
+	if err == nil {
+		count, err = c.socket.Read(buffer)
 	}
-	return c.socket.Read(buffer)
+	for count == 0 && isInterruption(err) && c.awaitsExecAfterPause() {
+		_ = c.socket.SetReadDeadline(c.execDeadline)
+		if err = c.server.readCtx.Err(); err != nil {
+			break
+		}
+		count, err = c.socket.Read(buffer)
+	}
+	return count, err
+}
+
+// isInterruption reports whether err may be the effect of a pause on a read.
+func isInterruption(err error) bool {
+	return errors.Is(err, context.Canceled) || errors.Is(err, os.ErrDeadlineExceeded)
+}
+
+// awaitsExecAfterPause reports whether a connection with watches outlasts a pause, to fail their transaction. Libraries
+// would reconnect, and send it without the watches. None of its commands on keys starts meanwhile.
+func (c *connection) awaitsExecAfterPause() bool {
+	if c.transaction.Watches == nil || c.server.pauses.getPeriod() == c.client.period {
+		return false
+	}
+	if c.execDeadline.IsZero() {
+		c.execDeadline = time.Now().Add(c.server.limits.requestTimeout)
+	}
+	return time.Now().Before(c.execDeadline)
 }
 
 func (c *connection) serveCommands() {
@@ -203,7 +231,7 @@ func (c *connection) noteArrival(command *command) error {
 	lateAge, sinceLast := c.server.limits.getLateAge(), command.arrivalTime-c.lastArrivalTime
 	c.lastArrivalTime = command.arrivalTime
 	switch {
-	case c.server.pauses.getPeriodAt(command.arrivalTime) != c.client.period:
+	case c.server.pauses.getPeriodAt(command.arrivalTime) != c.client.period && !c.awaitsExecAfterPause():
 		return errPaused
 	case sinceLast >= lateAge && c.client.isAbandoned(lateAge):
 		return newRefusal(errAbandoned)

@@ -165,6 +165,8 @@ func (c *connection) planExec(command *command) (reply []byte, err error) {
 		return nil, errAborted
 	} else if open.hasRefusedWatch {
 		return nil, errWatchRefused
+	} else if !c.execDeadline.IsZero() { // The node was paused since the WATCH.
+		return kvcommand.AppendNullArray(nil, uint8(c.protocol)), nil
 	}
 	part := &transactionPart{Transaction: open.Transaction, specs: open.specs, size: heldBytes}
 	if open.IdempotencyID != nil {
@@ -190,7 +192,7 @@ func (c *connection) executeLocally(reply []byte, commands ...[][]byte) []byte {
 func handleWatch(c *connection, keys [][]byte) ([]byte, error) {
 	if err := c.checkKeys(slices.All(keys), false); err != nil {
 		return nil, err
-	} else if c.isIORedisCluster() {
+	} else if c.isIORedisCluster(keys[0]) {
 		return nil, errUnpinnedWatch
 	}
 	c.pipeline.waitForOperations()
