@@ -16,6 +16,8 @@ type LossState struct {
 	DeletionSequence uint64 `json:"deletion_sequence,omitempty"`
 	// RangeHash is a hash of Record.ListInteriorLosses, or 0 if there is none.
 	RangeHash uint64 `json:"range_hash,omitempty,string"`
+	// RestoreFence is the RestoreSource.Fence of a restored cluster, or 0. No record has it.
+	RestoreFence Ballot `json:"restore_fence,omitempty"`
 }
 
 // ListInteriorLosses returns the approved losses that leave the history's positions unchanged: LostEntries and contradictions.

@@ -7,13 +7,14 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z LossState) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *LossState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.LostThrough))
 	o = msgp.AppendUint64(o, z.DeletionSequence)
 	o = msgp.AppendUint64(o, z.RangeHash)
+	o = msgp.AppendUint64(o, uint64(z.RestoreFence))
 	return
 }
 
@@ -54,6 +55,18 @@ func (z *LossState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestoreFence")
+				return
+			}
+			z.RestoreFence = Ballot(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -67,7 +80,7 @@ func (z *LossState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z LossState) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+func (z *LossState) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }

@@ -16,12 +16,13 @@ func IsPasswordRevocation(revocation wire.Revocation) bool {
 }
 
 // LogRevocation makes the clients and commands that use the cluster's credentials directory refuse the certificates of revocation.
+// The log also outlasts the processes' disks, so it has the passwords too.
 func LogRevocation(cluster *config.Cluster, revocation wire.Revocation) error {
 	return appendLines(getPath(cluster, RevocationLogFile), fmt.Appendf(nil, "%s %d\n", revocation.Subject, revocation.IssuedThrough), 0o644)
 }
 
-// readRevocationLog returns nothing for a missing file, and skips a line that a copy has cut short.
-func readRevocationLog(cluster *config.Cluster) (revocations []wire.Revocation, err error) {
+// ReadRevocationLog returns nothing for a missing file, and skips a line that a copy has cut short.
+func ReadRevocationLog(cluster *config.Cluster) (revocations []wire.Revocation, err error) {
 	data, err := readTextFile(getPath(cluster, RevocationLogFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read the revoked certificates: %w", err)
@@ -40,7 +41,7 @@ func (c *Credential) applyRevocationLog() error {
 	if c.Role.isProcess() {
 		return nil
 	}
-	revocations, err := readRevocationLog(c.source.cluster)
+	revocations, err := ReadRevocationLog(c.source.cluster)
 	c.AddRevocations(revocations...)
 	return err
 }

@@ -63,7 +63,7 @@ func LoadRESPClient(cluster *config.Cluster) (*tls.Config, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	revocations, err := readRevocationLog(cluster)
+	revocations, err := ReadRevocationLog(cluster)
 	if err != nil {
 		return nil, "", err
 	}

@@ -20,13 +20,17 @@ type serverState struct {
 	// lastDecree ends its log. hasLease shows that no successor serves.
 	lastDecree model.Decree
 	hasLease   bool
+	// restoreFence is model.LossState.RestoreFence.
+	restoreFence model.Ballot
 }
 
 // readAsServer reports every notice that the position needs, and the entries that follow it.
 func (r *reader) readAsServer(server serverState, acceptsGap bool) {
 	position, losses := &r.result.To, r.record.GetLossState()
+	losses.RestoreFence = server.restoreFence
 	isAhead := position.Losses.LostThrough > losses.LostThrough || position.Losses.DeletionSequence > losses.DeletionSequence
-	if !server.hasLease && (position.IsLatest || isAhead || position.Losses.RangeHash != losses.RangeHash) {
+	if !server.hasLease && (position.IsLatest || isAhead || position.Losses.RangeHash != losses.RangeHash ||
+		position.Losses.RestoreFence != losses.RestoreFence) {
 		return // A successor may have a newer record.
 	}
 	// Only a restore or a rebuild of the metadata lowers these.
@@ -36,6 +40,7 @@ func (r *reader) readAsServer(server serverState, acceptsGap bool) {
 		*position = wire.FeedPosition{Position: r.getEnd(), Losses: losses}
 	}
 	r.rewindVoidPosition()
+	r.reportRestore(losses.RestoreFence)
 	entries, isFound := r.findEntries(position.Position)
 	if !isFound {
 		start, mayBeUncommitted := r.findStart(), r.getEnd().Decree < position.Decree && position.Decree <= server.lastDecree
@@ -115,6 +120,18 @@ func (r *reader) rewindVoidPosition() {
 		r.addNotice(wire.NoticeDiverged, model.DecreeRange{First: lost.First, Last: position.Decree})
 	}
 	position.Position = seal.Position
+}
+
+// reportRestore tells a position from before the restore with fence that the writes after the restore point are lost, unless
+// rewindVoidPosition has. The consumer may have received more than its saved position, and nobody knows their last decree.
+func (r *reader) reportRestore(fence model.Ballot) {
+	position := &r.result.To
+	if position.Losses.RestoreFence != fence && fence != 0 && len(r.result.Notices) == 0 {
+		point, _ := r.record.GetDecreeBound(fence - 1)
+		first := min(point, r.getEnd().Decree) + 1
+		r.addNotice(wire.NoticeLostDecrees, model.DecreeRange{First: first, Last: first})
+	}
+	position.Losses.RestoreFence = fence
 }
 
 // skipEntries reports a gap through start, and the approved losses within it.

@@ -169,7 +169,7 @@ func (s *Source) readSubscription(read *reader, subscription *wire.FeedSubscript
 	read.history = history{r.GetRecord(), r.GetManifest(), r.GetCommittedEntries(), s.Retention.byPartition[subscription.Partition]}
 	switch shortage := subscription.Shortage; {
 	case shortage == nil && r.AnswersReads():
-		read.readAsServer(serverState{*s.node, r.GetLastDecree(), hasLease}, subscription.AcceptsGap)
+		read.readAsServer(serverState{*s.node, r.GetLastDecree(), hasLease, r.GetLossState().RestoreFence}, subscription.AcceptsGap)
 	case shortage != nil && r.GetRole() != model.RoleNone && read.record.Ballot >= shortage.Ballot:
 		if !r.GetRole().IsMember() {
 			read.entries = nil // Its committed point may belong to another history.

@@ -10,7 +10,7 @@ import (
 func (r *Replica) startExport(caller Caller, request *wire.Request) {
 	source := &snapshots.Source{
 		Tables: r.env.Tables, Partition: r.partition, Ballot: r.grantBallot, Manifest: r.deletions.GetReadManifest(),
-		Entries: r.log.entries, Position: r.log.getLast(), Time: r.env.CommittedTime, Losses: r.record.GetLossState(),
+		Entries: r.log.entries, Position: r.log.getLast(), Time: r.env.CommittedTime, Losses: r.GetLossState(),
 	}
 	ballot, manifest := r.grantBallot, r.log.manifest
 	r.snapshots.ReadPage(source, request.Value, func(response wire.Response, barrier model.Decree, err error) {
@@ -19,7 +19,13 @@ func (r *Replica) startExport(caller Caller, request *wire.Request) {
 }
 
 // GetLossState implements kv.Log.
-func (o owner) GetLossState() model.LossState { return o.record.GetLossState() }
+func (r *Replica) GetLossState() model.LossState {
+	state := r.record.GetLossState()
+	if source := r.env.Identity.Definition.GetRestoreSource(); source != nil {
+		state.RestoreFence = source.Fence
+	}
+	return state
+}
 
 // HasLowSpace reports whether r is a primary with a member whose disk has little space beyond what live writes and merges need.
 func (r *Replica) HasLowSpace() bool { return r.primary != nil && r.primary.checkpoints.HasLowSpace() }

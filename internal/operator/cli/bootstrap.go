@@ -17,12 +17,14 @@ func newBootstrapCommand() *cobra.Command {
 
 It stores nothing unless every node of the file reports an empty data directory within 10 s.
 If the file names an archive, the nodes must also find that its store has none of this cluster ID: "salvor restore" creates a cluster from one.
-On a cluster that has its partitions, it changes nothing.`,
+It sends the revocations of revoked.log. On a cluster that has its partitions, it changes nothing else.`,
 	}
 	ignoresArchive := command.Flags().Bool("ignore-archive", false, "create an empty cluster even if the store has an archive of this cluster ID, or cannot be read")
 	return newOperatorCommand(command, func(o operation) error {
 		result, err := o.client.BootstrapWithOptions(o.Context(), api.BootstrapOptions{IgnoresArchive: *ignoresArchive})
 		if err != nil {
+			return err
+		} else if err := sendLoggedRevocations(o); err != nil {
 			return err
 		}
 		return printResult(o.Command, result, func(output io.Writer) {

@@ -64,6 +64,8 @@ archive's key hash. Its nodes read the store themselves, and go on after --wait.
 		}
 		if _, err := o.client.BootstrapWithOptions(o.Context(), api.BootstrapOptions{AwaitsRestore: true}); err != nil {
 			return err
+		} else if err := sendLoggedRevocations(o); err != nil {
+			return err
 		}
 		if status, err := o.client.GetStatus(o.Context()); err != nil {
 			return err

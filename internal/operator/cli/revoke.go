@@ -67,11 +67,9 @@ func revokeCredential(o operation, keepsCurrent bool) error {
 		printRows(o.ErrOrStderr(), reports, maxListedRows, formatReportError)
 		return fmt.Errorf("no process has confirmed the revocation; %s", formatReportError(reports[0]))
 	}
-	if !credentials.IsPasswordRevocation(revocation) {
-		result.NeedsRotation = credentials.IsServerRevocation(o.client.GetCluster(), revocation)
-		if err := credentials.LogRevocation(o.cluster, revocation); err != nil {
-			fmt.Fprintf(o.ErrOrStderr(), "warning: commands learn of the revocation only from the processes: %v\n", err)
-		}
+	result.NeedsRotation = !credentials.IsPasswordRevocation(revocation) && credentials.IsServerRevocation(o.client.GetCluster(), revocation)
+	if err := credentials.LogRevocation(o.cluster, revocation); err != nil {
+		fmt.Fprintf(o.ErrOrStderr(), "warning: only the processes have the revocation, so a restore would undo it: %v\n", err)
 	}
 	return printResult(o.Command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "Revoked %s on %d of %d processes.\n", credentials.DescribeRevocation(revocation), result.StoredCount, len(reports))
@@ -83,6 +81,27 @@ func revokeCredential(o operation, keepsCurrent bool) error {
 			fmt.Fprintf(output, rotationAdvice, credentials.RevocationLogFile)
 		}
 	})
+}
+
+// sendLoggedRevocations repeats the revocations of the credentials directory, which processes with new disks lack.
+func sendLoggedRevocations(o operation) error {
+	if o.cluster.Credentials == "" {
+		return nil
+	}
+	revocations, err := credentials.ReadRevocationLog(o.cluster)
+	if err != nil {
+		return err
+	} else if slices.ContainsFunc(revocations, o.client.IsRefusedBy) {
+		return fmt.Errorf("%s revokes this command's certificate. Repeat it with another --%s", credentials.RevocationLogFile, credentialFlag)
+	}
+	for _, revocation := range revocations {
+		reports := o.client.Revoke(o.Context(), revocation)
+		if !slices.ContainsFunc(reports, func(report admin.CredentialReport) bool { return report.Error == "" }) {
+			return fmt.Errorf("no process has confirmed the earlier revocation of %s, so repeat the command; %s",
+				credentials.DescribeRevocation(revocation), formatReportError(reports[0]))
+		}
+	}
+	return nil
 }
 
 func formatReportError(report admin.CredentialReport) string {
