@@ -139,6 +139,12 @@ func newPasswordRevocation(cluster *config.Cluster, name string, keepsCurrent bo
 		if len(digests) != 1 {
 			return wire.Revocation{}, fmt.Errorf("%q is not a hexadecimal SHA-256", text)
 		}
+		// A mistaken digest would leave the password valid. An operator's directory may lack the list.
+		path := getPath(cluster, PasswordDigestsFile)
+		if listed, err := readTextFile(path); err == nil && !strings.Contains(strings.ToLower(string(listed)), strings.ToLower(strings.TrimSpace(text))) {
+			return wire.Revocation{}, fmt.Errorf("%s does not list %s. Save the password as NAME%s beside it and revoke that, or copy the line from a node's list",
+				path, text, passwordSuffix)
+		}
 		return digests[0].newRevocation(), nil
 	}
 	password, err := readPasswordFile(getPath(cluster, name))

@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,10 +62,21 @@ func TestRevocationNamesResolve(t *testing.T) {
 	}
 	for name, expected := range map[string]string{
 		"unlisted": "knows no credential", "sha256:ab": "not a hexadecimal SHA-256", "absent.password": "no such file", "../n0": "ASCII letters",
+		"sha256:" + strings.Repeat("ab", 32): "does not list",
 	} {
 		_, err := credentials.NewRevocation(cluster, name, false)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestListedDigestIsRevoked(t *testing.T) {
+	cluster := credentialstest.NewCluster(t)
+	listed, err := os.ReadFile(filepath.Join(cluster.GetCredentialsDirectory(), credentials.PasswordDigestsFile))
+	require.NoError(t, err)
+	subject := "sha256:" + strings.Fields(string(listed))[0]
+	revocation, err := credentials.NewRevocation(cluster, subject, false)
+	require.NoError(t, err)
+	require.Equal(t, subject, revocation.Subject)
 }
 
 func TestReloadKeepsTheWorkingFilesAfterAMistake(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 )
 
 // These constants fix the order of an input's commands, by which an import resumes. A change needs another orderVersion.
@@ -28,7 +29,9 @@ const (
 
 const (
 	maxParserCount = 16
-	byteOrderMark  = "\xef\xbb\xbf"
+	// maxParsedSize bounds the input whose results await their turn. Small elements take about 15 times their size once parsed.
+	maxParsedSize = 16 << 20
+	byteOrderMark = "\xef\xbb\xbf"
 )
 
 // inputFile is one file of an import.
@@ -247,13 +250,23 @@ func readSegments(files []*inputFile, visit func(*segment) error) error {
 func processSegments(ctx context.Context, files []*inputFile, parse func(*segment) (consume func() error)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	results := make(chan chan func() error, min(runtime.GOMAXPROCS(0), maxParserCount))
+	parsedSize := semaphore.NewWeighted(maxParsedSize)
 	group.Go(func() error {
 		defer close(results)
 		return readSegments(files, func(next *segment) error {
-			result := make(chan func() error, 1)
+			result, size := make(chan func() error, 1), min(int64(len(next.data)), maxParsedSize)
+			if parsedSize.Acquire(ctx, size) != nil {
+				return context.Cause(ctx)
+			}
 			select {
 			case results <- result:
-				go func() { result <- parse(next) }()
+				go func() {
+					consume := parse(next)
+					result <- func() error {
+						defer parsedSize.Release(size)
+						return consume()
+					}
+				}()
 				return context.Cause(ctx)
 			case <-ctx.Done():
 				return context.Cause(ctx)
