@@ -1,5 +1,7 @@
 # A short jump of the clocks deletes every key with an expiry (row 2133)
 
+The rules for the running cluster have since been [replaced](row-2133-clock-invariant.md).
+
 **Found by** an independent check against public reports of other systems' bugs.
 
 **Symptom.** All clocks were a year ahead for 5 s. 500 keys that were due in 90 days expired, and a restore to a time before the jump lacked them too.

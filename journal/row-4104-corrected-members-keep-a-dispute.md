@@ -10,4 +10,4 @@
 
 **Test.** `TestCorrectionOfTheMembersEndsTheirDispute`.
 
-**Cost.** The next leader inherits such a jump without its origin, so after an election it needs `clock confirm`.
+**Cost.** None, since the trusted time [names its origin](row-2133-clock-invariant.md). Before that, an election made such a jump need `clock confirm`.

@@ -1,12 +1,13 @@
-# A second election hides the node that could dispute a wrong start (row 4105, open)
+# A second election hides the node that could dispute a wrong start (row 4105)
 
 **Found by** an independent test of the fix of [row 4100](row-4100-late-witness-is-ignored.md). The earlier code lost the same keys.
 
 **Symptom.** Two racks and two members restarted with clocks a year ahead. The running node was cut off until after another election. Then 100 of 100 keys expired.
 
-**Cause.** The first leader gives its wrong time to the restarted nodes. The second takes that for evidence, and then ignores the running node.
+**Cause.** The first leader gave its wrong time to the restarted nodes. The second took that for evidence, and then ignored the running node.
 
-**Why it is open.** Every trusted time goes back to some start, so a flag can't rank two of them. Each would need the age of its origin, and a rule against nodes that missed a confirmation. That wasn't built.
-Any key that is due before the running node returns commits the wrong time anyway.
+**Fix.** Each trusted time names its origin, and [the older one wins](row-2133-clock-invariant.md) whenever it arrives. A node never replaces its own by one of a lower rank.
 
-**Test.** `TestRunningNodeThatMissesTheFirstLeaderAfterAWrongStart`, an expected failure.
+**Tests.** `TestRunningNodeThatMissesTheFirstLeaderAfterAWrongStart`, and the property test. On real processes, 20 of 20 keys expired before the fix, and none after it.
+
+**Limit.** A request for a due key before the running node is heard commits the wrong time. That node may as well be dead, so this is the rest of row 2133.

@@ -6,12 +6,11 @@
 
 **Cause.** The leader took clocks that had gone back by the stored jump for corrected, and forgot the later time.
 
-**Fix.** It treats that as a jump back, so relative expiries count from the later time. A stored jump of over 15 h still counts as corrected.
+**First fix.** It treated that as a jump back, unless the stored jump was over 15 h. That left the loss for larger errors, and counted no time for the outage.
 
-A second test showed the loss again if the power cut came long after the correction, because the committed time was still that of the jump's start. The leader now commits the time about every second while a jump ahead lasts.
+**Fix.** Clocks that start behind the stored time [bound nothing](row-2133-clock-invariant.md), whatever the distance. Relative expiries are refused until the clocks pass that time, or an operator confirms them.
+That covers a first slow start too, unless its outage was longer than the error.
 
-**Open.** Clocks that start over 15 h slow twice still lose such keys (`TestSecondStartWithClocksThatAreADaySlow`). Taking that for a jump back would refuse every relative expiry after an ordinary correction.
+**Tests.** `TestSecondSlowStartShortensNoTTL`, `TestStartBehindTheStoredTimeShortensNoTTL`. On real processes with clocks a day slow, 20 of 20 acknowledged keys expired before the fix. Now those writes are refused.
 
-**Tests.** `TestSecondSlowStartBeforeAConfirmationShortensNoTTL`, `TestSecondSlowStartLongAfterACorrectionShortensNoTTL`.
-
-**Cost.** A wrong jump ahead of up to 15 h that is corrected while the whole cluster is stopped needs `clock confirm`. Until then new relative expiries pass late.
+**Cost.** A wrong jump ahead that is corrected while the whole cluster is stopped looks the same, and needs `clock confirm`.

@@ -1,10 +1,14 @@
-# Row 4107: a correction of the clocks can keep `clock_jumped` (open)
+# A correction of the clocks can keep `clock_jumped` (row 4107, partly open)
 
-Found by an independent test of the fix of row 2133, which caused it. No key is lost, and `salvor clock confirm` ends it.
+**Found by** an independent test of the fix of row 2133, which caused it. No key is lost, and `salvor clock confirm` ends it.
 
-**Causes**, by reading. Only the first leader after a restart opens the period in which a jump counts as a correction, and only if the members had the nodes' time. The first witness replaces an unwitnessed clock however old it is.
-A stored jump has the time of its start, so its duration counts as a remaining jump after a restart.
+**Symptom.** The condition lasted although every clock was right: after a node had missed a confirmation, after a wrong start that a running node had outlasted, and after an election during a dispute of the members.
 
-No fix was tried. The fix of row 2133 stays, because that bug deleted keys.
+**Cause.** A witness didn't tell where its time came from, so an outdated one counted like any other.
 
-**Test.** `TestCorrectionAfterARestartAndAnElection`, as an expected failure.
+**Fix.** The metadata stores the number of confirmations, and witnesses [have a rank](row-2133-clock-invariant.md). `clock confirm` returns once it is stored.
+
+**Tests.** `TestNodeThatMissedAConfirmationRevivesNoJump`, `TestCorrectionOfTheMembersAfterAnElectionEndsTheirDispute`, and the property test. On real processes, the first case raised the condition again only before the fix.
+
+**Open, without a possible fix.** If all processes have started with wrong clocks, their correction looks like a wrong jump, which must delete nothing. A correction while the cluster is stopped looks like row 4106.
+The earlier code accepted some of those by their moment or size, and that was the loss of row 2133. `TestCorrectionAfterARestartAndAnElection` is the expected failure.

@@ -12,4 +12,6 @@ const PathConfirmClock = "/v1/clock/confirm"
 type ClockJump struct {
 	// Seconds is negative for a jump back, and 0 if there was no jump.
 	Seconds float64 `json:"jump_seconds"`
+	// IsConfirmed is false if the time was not in dispute.
+	IsConfirmed bool `json:"confirmed"`
 }

@@ -22,6 +22,8 @@ type Clock interface {
 	GetExpiryStart() (start model.ClusterTime, isAgreed bool)
 	// GetTimeToLiveOrigin returns the time from which the remaining time of a key is measured.
 	GetTimeToLiveOrigin() model.ClusterTime
+	// IsExpiryDisputed reports whether the wall clocks have jumped ahead, and the time without that jump has not passed expiresAt.
+	IsExpiryDisputed(expiresAt model.ClusterTime) bool
 	// AwaitClusterTime has the time committed. It later calls done with whether Environment.CommittedTime and the
 	// estimate agree on expiresAt.
 	AwaitClusterTime(expiresAt model.ClusterTime, done func(isSettled bool))

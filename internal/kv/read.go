@@ -97,6 +97,9 @@ func (m *Machine) scanKeys(read *Read, handler ReadHandler) {
 		query.Type = model.ValueType(request.Value[0])
 	}
 	m.env.Tables.ListKeys(m.partition, m.log.GetReadManifest(), entries, query, func(page table.KeyPage, err error) {
+		if m.env.Clock.IsExpiryDisputed(page.FirstExpiry) {
+			page.FirstExpiry = 0 // No request has found these keys absent, and a refusal would deny the scan all others.
+		}
 		m.finishRead(read, handler, wire.Response{Keys: page.Keys, Found: page.Next != nil, Value: page.Next}, page.FirstExpiry, err)
 	})
 }

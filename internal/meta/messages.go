@@ -108,6 +108,10 @@ func (l *Leader) HandleMemberClock(name string, wallTime int64, requestedAt time
 }
 
 // ConfirmClockJump is `salvor clock confirm`.
-func (l *Leader) ConfirmClockJump(present time.Time) (api.ClockJump, error) {
-	return l.clock.ConfirmClockJump(present)
+func (l *Leader) ConfirmClockJump(present time.Time, done func(api.ClockJump, error)) {
+	if jump, err := l.clock.ConfirmClockJump(present); jump.IsConfirmed {
+		l.operations.WaitUntilStored(l.clock.IsConfirmationStored, func(err error) { done(jump, err) })
+	} else {
+		done(jump, err)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"github.com/pinecrest-freight/salvor/internal/meta/clustertime"
 	"github.com/pinecrest-freight/salvor/internal/meta/confirmation"
 	"github.com/pinecrest-freight/salvor/internal/meta/diagnosis"
 	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
@@ -32,6 +33,8 @@ type Service struct {
 	MassRecoveryCount int
 	// tail ends at the last committed entry, which a leader may not have applied yet.
 	tail confirmation.Tail
+	// timeWitness continues a stored trusted time that the member has applied at once.
+	timeWitness model.TimeWitness
 	// leader is nil on a follower.
 	leader *Leader
 }
@@ -87,6 +90,9 @@ func (s *Service) ApplyCommand(revision model.Revision, command *metastate.Comma
 		s.member.State.ApplyInParallel(revision, command, s.member.Driver.RunParallel)
 	} else {
 		s.member.State.Apply(revision, command)
+	}
+	if command.TrustedTime != nil {
+		clustertime.UpdateMemberWitness(&s.timeWitness, s.member.Driver, command)
 	}
 	if command.Definition != nil || command.Rebuild != nil {
 		if err := s.member.LoadDefinition(); err != nil {

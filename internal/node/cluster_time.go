@@ -49,9 +49,9 @@ type timeState struct {
 	// lead is how far renewal was ahead of the median wall clock, and lag how far it was behind the upper median.
 	lead, lag   model.ClusterTime
 	minEstimate model.ClusterTime
-	// trusted is the last wire.TimeAssignment.Trusted that was not 0. It answers the heartbeat of trustedAt.
-	trusted           model.ClusterTime
-	trustedAt         time.Duration
+	// disputed is the wire.TimeAssignment.Disputed of renewal.
+	disputed          model.ClusterTime
+	witness           model.TimeWitness
 	refusesTimeToLive bool
 	waiters           []timeWaiter
 	// awaited is the lowest expiry of a waiter that received has not passed, or 0.
@@ -126,7 +126,7 @@ func (h replicaHost) GetWallTime() int64 {
 }
 
 func (h replicaHost) AwaitClusterTime(expiresAt model.ClusterTime, done func(isSettled bool)) {
-	if h.time.isBeyondJump(expiresAt, h.driver.Now()) {
+	if h.IsExpiryDisputed(expiresAt) {
 		h.RunAfter(0, func() { done(false) }) // A write that waited until its client's timeout would have an unknown outcome.
 		return
 	}
@@ -134,10 +134,13 @@ func (h replicaHost) AwaitClusterTime(expiresAt model.ClusterTime, done func(isS
 	h.requestTime(expiresAt)
 }
 
-// isBeyondJump reports whether the last renewal has shown a jump ahead of the wall clocks, and no time before it passes expiresAt within a wait.
-func (s *timeState) isBeyondJump(expiresAt model.ClusterTime, now time.Duration) bool {
-	hasJumped := s.trusted != 0 && s.trustedAt == s.renewalSentAt && s.renewal-s.lead-s.trusted > model.ClusterTime(maxWallClockError.Milliseconds())
-	return hasJumped && expiresAt > s.trusted+model.ClusterTime((now-s.trustedAt+timeWaitTimeout).Milliseconds())
+// IsExpiryDisputed implements kv.Clock.
+func (n *Node) IsExpiryDisputed(expiresAt model.ClusterTime) bool {
+	state := &n.time
+	elapsed := n.driver.Now() - state.renewalSentAt
+	elapsed += elapsed * model.MaxClockDriftPercent / 100
+	earlier := max(state.received, state.renewal-state.disputed+model.ClusterTime(elapsed.Milliseconds()))
+	return state.disputed != 0 && !earlier.HasPassed(expiresAt)
 }
 
 // requestTime starts the next step that the committed time needs to pass expiresAt.
@@ -182,9 +185,9 @@ func (n *Node) applyCurrentTime(assigned wire.TimeAssignment, sentAt time.Durati
 	}
 	n.time.renewal, n.time.renewalSentAt, n.time.lead, n.time.renewalOffset = current, sentAt, assigned.Lead, offset
 	n.time.lag = assigned.Lag
-	n.time.refusesTimeToLive = assigned.RefusesTimeToLive
-	if assigned.Trusted != 0 {
-		n.time.trusted, n.time.trustedAt = assigned.Trusted, sentAt
+	n.time.refusesTimeToLive, n.time.disputed = assigned.RefusesTimeToLive, assigned.Disputed
+	if assigned.Trusted != nil && !n.time.witness.Outranks(assigned.Trusted) {
+		n.time.witness = model.NewTimeWitness(assigned.Trusted, sentAt, offset)
 	}
 }
 
@@ -242,10 +245,6 @@ func (n *Node) releaseTimeWaiters() {
 }
 
 func (n *Node) newTimeReport() wire.TimeReport {
-	report := wire.TimeReport{WallTime: n.driver.GetWallTime(), Awaited: n.time.awaited}
-	if n.time.trusted != 0 {
-		report.TrustedAge = n.driver.Now() - n.time.trustedAt
-		report.Trusted = n.time.trusted + model.ClusterTime(report.TrustedAge.Milliseconds())
-	}
-	return report
+	wallTime, now := n.driver.GetWallTime(), n.driver.Now()
+	return wire.TimeReport{WallTime: wallTime, Awaited: n.time.awaited, Trusted: n.time.witness.ContinueTime(now, time.Duration(wallTime)-now)}
 }

@@ -115,7 +115,7 @@ func (s *metaServer) newAdminHandler() http.Handler {
 		leader.SetSettings(request.Assignments, done)
 	})
 	handleAdmin(mux, s, api.PathConfirmClock, func(leader *meta.Leader, request *api.Request, done func(api.ClockJump, error)) {
-		done(leader.ConfirmClockJump(request.Time))
+		leader.ConfirmClockJump(request.Time, done)
 	})
 	handleAdmin(mux, s, api.PathFinalizeUpgrade, func(leader *meta.Leader, _ *api.Request, done func(api.Upgrade, error)) {
 		leader.FinalizeUpgrade(done)

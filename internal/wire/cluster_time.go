@@ -1,10 +1,6 @@
 package wire
 
-import (
-	"time"
-
-	"github.com/pinecrest-freight/salvor/internal/model"
-)
+import "github.com/pinecrest-freight/salvor/internal/model"
 
 //msgp:vartuple TimeReport TimeAssignment
 
@@ -13,10 +9,10 @@ type TimeReport struct {
 	// WallTime is the node's wall clock in Unix nanoseconds.
 	WallTime int64
 	// Awaited is the lowest expiry that the node needs the committed time to pass, or 0.
-	Awaited model.ClusterTime
-	// Trusted is the last TimeAssignment.Trusted plus TrustedAge, its age by the node's monotonic clock. Both are 0 if the run has had none.
-	Trusted    model.ClusterTime
-	TrustedAge time.Duration
+	Awaited                         model.ClusterTime
+	FormerTrusted, FormerTrustedAge model.RetiredNumber
+	// Trusted continues the run's TimeAssignment.Trusted of the highest rank, or is nil.
+	Trusted *model.TrustedTime
 }
 
 // TimeAssignment is the part of an Assignment that concerns the cluster time.
@@ -33,9 +29,12 @@ type TimeAssignment struct {
 	Latest model.ClusterTime
 	// Lag is the milliseconds by which Current is behind the upper median of the wall clocks, at most 2 s, or behind the time before a jump
 	// back. A time to live starts that much later.
-	Lag model.ClusterTime
-	// Trusted is the time without unconfirmed jumps of the wall clocks, or 0 until the leader has the node's own. It needs model.ClockJumpVersion.
-	Trusted model.ClusterTime
-	// RefusesTimeToLive is set while such a jump could lengthen a time to live by too much. It needs model.ClockJumpVersion.
+	Lag           model.ClusterTime
+	FormerTrusted model.RetiredNumber
+	// RefusesTimeToLive is set while such a jump could lengthen a time to live by too much, or shorten it. It needs model.ClockJumpVersion.
 	RefusesTimeToLive bool
+	// Disputed is the milliseconds by which such a jump puts Current ahead of what the leader would commit. It needs model.ClockJumpVersion.
+	Disputed model.ClusterTime
+	// Trusted is the time without unconfirmed jumps of the wall clocks, or nil until the leader has the node's own. It needs model.ClockJumpVersion.
+	Trusted *model.TrustedTime
 }

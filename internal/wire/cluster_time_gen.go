@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *TimeAssignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Committed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Committed")
@@ -42,12 +42,26 @@ func (z *TimeAssignment) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Lag")
 		return
 	}
-	o, err = z.Trusted.MarshalMsg(o)
+	o, err = z.FormerTrusted.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Trusted")
+		err = msgp.WrapError(err, "FormerTrusted")
 		return
 	}
 	o = msgp.AppendBool(o, z.RefusesTimeToLive)
+	o, err = z.Disputed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Disputed")
+		return
+	}
+	if z.Trusted == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Trusted.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Trusted")
+			return
+		}
+	}
 	return
 }
 
@@ -108,9 +122,9 @@ func (z *TimeAssignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Trusted.UnmarshalMsg(bts)
+		bts, err = z.FormerTrusted.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Trusted")
+			err = msgp.WrapError(err, "FormerTrusted")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -120,6 +134,33 @@ func (z *TimeAssignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "RefusesTimeToLive")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Disputed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Disputed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Trusted = nil
+		} else {
+			if z.Trusted == nil {
+				z.Trusted = new(model.TrustedTime)
+			}
+			bts, err = z.Trusted.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Trusted")
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -138,27 +179,45 @@ func (z *TimeAssignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TimeAssignment) Msgsize() (s int) {
-	s = 1 + z.Committed.Msgsize() + z.Current.Msgsize() + z.Lead.Msgsize() + z.Provisional.Msgsize() + z.Latest.Msgsize() + z.Lag.Msgsize() + z.Trusted.Msgsize() + msgp.BoolSize
+	s = 1 + z.Committed.Msgsize() + z.Current.Msgsize() + z.Lead.Msgsize() + z.Provisional.Msgsize() + z.Latest.Msgsize() + z.Lag.Msgsize() + z.FormerTrusted.Msgsize() + msgp.BoolSize + z.Disputed.Msgsize()
+	if z.Trusted == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Trusted.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *TimeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt64(o, z.WallTime)
 	o, err = z.Awaited.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Awaited")
 		return
 	}
-	o, err = z.Trusted.MarshalMsg(o)
+	o, err = z.FormerTrusted.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Trusted")
+		err = msgp.WrapError(err, "FormerTrusted")
 		return
 	}
-	o = msgp.AppendDuration(o, z.TrustedAge)
+	o, err = z.FormerTrustedAge.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FormerTrustedAge")
+		return
+	}
+	if z.Trusted == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Trusted.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Trusted")
+			return
+		}
+	}
 	return
 }
 
@@ -187,18 +246,37 @@ func (z *TimeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Trusted.UnmarshalMsg(bts)
+		bts, err = z.FormerTrusted.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Trusted")
+			err = msgp.WrapError(err, "FormerTrusted")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.TrustedAge, bts, err = msgp.ReadDurationBytes(bts)
+		bts, err = z.FormerTrustedAge.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "TrustedAge")
+			err = msgp.WrapError(err, "FormerTrustedAge")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Trusted = nil
+		} else {
+			if z.Trusted == nil {
+				z.Trusted = new(model.TrustedTime)
+			}
+			bts, err = z.Trusted.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Trusted")
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -217,6 +295,11 @@ func (z *TimeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TimeReport) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + z.Awaited.Msgsize() + z.Trusted.Msgsize() + msgp.DurationSize
+	s = 1 + msgp.Int64Size + z.Awaited.Msgsize() + z.FormerTrusted.Msgsize() + z.FormerTrustedAge.Msgsize()
+	if z.Trusted == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Trusted.Msgsize()
+	}
 	return
 }

@@ -87,6 +87,11 @@ func IsDecisive(votes []Offset) bool {
 	return upper-lower <= Tolerance
 }
 
+// isSharedByTwo reports whether two of clocks agree with offset. The median of an odd count is decisive without that.
+func isSharedByTwo(clocks []Offset, offset Offset) bool {
+	return len(slices.DeleteFunc(slices.Clone(clocks), func(clock Offset) bool { return (clock - offset).Abs() > Tolerance })) >= 2
+}
+
 // ListVotes returns the lower median of each of groups, or its upper median if only that agrees with another group.
 func ListVotes(groups [][]Offset) (votes []Offset) {
 	var lowers, uppers []Offset

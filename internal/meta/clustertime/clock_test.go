@@ -25,3 +25,9 @@ func TestLargeStepBackNeedsTheLeadersWallClock(t *testing.T) {
 		require.EqualValues(t, test.expected.Milliseconds(), clock.GetTime(0), name)
 	}
 }
+
+func TestFirstTimeIsTheEarlierOfTwoVotes(t *testing.T) {
+	var clock Clock
+	clock.Update([]Offset{2 * time.Hour, time.Hour}, 2*time.Hour)
+	require.EqualValues(t, time.Hour.Milliseconds(), clock.GetTime(0))
+}

@@ -7,13 +7,19 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// maxExpiryDelay is the most by which a jump may lengthen a time to live. Beyond it, writes with one are refused. It exceeds the
-// error of a clock that was set to any local time.
-const maxExpiryDelay = 15 * time.Hour
+const (
+	// maxExpiryDelay is the most by which a jump may lengthen a time to live. Beyond it, writes with one are refused. It exceeds the
+	// error of a clock that was set to any local time.
+	maxExpiryDelay = 15 * time.Hour
+	// The stored trusted time is replaced at maxStoredAge, or from minStoredAge on during a dispute or by an entry that is proposed anyway.
+	// A start with clocks that are slow by less than its age and the outage contradicts nothing.
+	minStoredAge, maxStoredAge = time.Second, time.Minute
+)
 
 func toDuration(milliseconds model.ClusterTime) time.Duration {
 	return time.Duration(milliseconds) * time.Millisecond
@@ -23,19 +29,14 @@ func toClusterTime(duration time.Duration) model.ClusterTime {
 	return model.ClusterTime(duration.Milliseconds())
 }
 
-// noteWitness takes a recent report. Only a node's first counts, because it later gets the trusted clock of this leader.
-func (k *Keeper) noteWitness(node model.NodeID, report wire.TimeReport) {
-	if !k.isWitnessHeard[node] && report.Trusted != 0 {
-		k.trusted.addWitness(witness{toDuration(report.Trusted) - k.Now(), k.Now() - report.TrustedAge})
-	}
-	k.isWitnessHeard[node] = true
-}
-
 // updateClocks takes the arguments of Clock.Update.
 func (k *Keeper) updateClocks(votes []Offset, own Offset) {
 	trusted := &k.trusted
-	if trusted.getJump() > 0 {
-		own = min(own, trusted.offset) // The monotonic clock confirms a return, even if the leader's wall clock stays ahead.
+	if len(votes) >= 2 {
+		// No delay of a vote explains such a step back, so it is a jump even if the leader's wall clock stays ahead.
+		if _, upper := GetMedians(votes); upper < k.clock.offset-maxFollowedStep {
+			own = upper
+		}
 	}
 	k.clock.Update(votes, own)
 	if k.isMedianDecisive = IsDecisive(votes); len(votes) < 2 {
@@ -43,82 +44,47 @@ func (k *Keeper) updateClocks(votes []Offset, own Offset) {
 	}
 	wall := k.clock.offset
 	k.isMedianDecisive = k.isMedianDecisive && (k.clock.upper-wall).Abs() <= maxFollowedStep
+	members := k.listMemberClocks(maxReadingDelay)
+	k.isMedianShared = isSharedByTwo(votes, wall) || isSharedByTwo(members, wall)
 	if trusted.isStarted {
 		trusted.followWallClock(wall, k.isMedianDecisive, k.Now())
-		k.reviewMemberDispute(wall)
+		k.reviewOrigin(wall)
 	} else {
 		k.startTrustedClock(wall, votes)
 	}
-	// The part of a jump that the committed time has passed is beyond dispute. A lead that a followed step explains does not count,
-	// or each commit would admit another step.
-	if committed := toDuration(k.getEarlierTime()) - k.Now(); trusted.getJump() > 0 && committed-trusted.offset > 2*maxFollowedStep {
-		trusted.offset = min(committed, wall)
-	}
 }
 
-// startTrustedClock trusts no median of votes that all differ, unless an earlier leader has left a time.
-func (k *Keeper) startTrustedClock(wall Offset, votes []Offset) {
-	trusted := &k.trusted
-	storedJump := k.getRemainingJump(wall)
-	lead, _ := k.measureLeadOverMembers(wall)
-	trusted.startAt(wall, cmp.Or(storedJump, lead), k.Now())
-	k.isDisputedByMembers = storedJump == 0 && lead != 0
-	isInherited := len(trusted.witnesses) > 0 || trusted.getJump() != 0
-	closeVotes := slices.DeleteFunc(slices.Clone(votes), func(vote Offset) bool { return (vote - wall).Abs() > Tolerance })
-	if k.clock.IsAgreed() && (isInherited || len(closeVotes) >= 2) {
-		if k.isRestart && !isInherited {
-			trusted.correctionEndsAt = k.Now() + correctionPeriod
-		}
-		trusted.isStarted, trusted.isUnwitnessed, trusted.witnesses = true, len(trusted.witnesses) == 0, nil
-	}
+// lacksUpperBound reports whether the true time may be later than both the wall clocks and the trusted time.
+func (k *Keeper) lacksUpperBound() bool {
+	return k.trusted.isBelowFloor() || k.trusted.IsTentative && !k.isMedianShared
 }
 
-// measureLeadOverMembers returns how far wall is ahead of the members' clocks, if those of two machines agree on another time.
-// After a restart of every node, they are the only second opinion.
-func (k *Keeper) measureLeadOverMembers(wall Offset) (lead time.Duration, isKnown bool) {
-	members := k.listMemberClocks(maxReadingDelay)
-	if !IsDecisive(members) {
-		return 0, false
-	}
-	if lower, upper := GetMedians(members); wall < lower-maxFollowedStep || wall > upper+maxFollowedStep {
-		return wall - lower, true
-	}
-	return 0, true
+// isTimeDisputed reports whether the wall clocks need a correction or a confirmation.
+func (k *Keeper) isTimeDisputed() bool {
+	return k.trusted.isStarted && (k.trusted.getJump() != 0 || k.lacksUpperBound())
 }
 
-// reviewMemberDispute ends a jump that only the members' clocks have shown, once those agree with wall.
-func (k *Keeper) reviewMemberDispute(wall Offset) {
-	k.isDisputedByMembers = k.isDisputedByMembers && k.trusted.isUnwitnessed && k.trusted.getJump() != 0
-	if lead, isKnown := k.measureLeadOverMembers(wall); k.isDisputedByMembers && isKnown && lead == 0 {
-		k.trusted.offset = wall
+// maybeStoreTrustedTime proposes the trusted time if the last proposal would mislead a leader that hears no witness.
+func (k *Keeper) maybeStoreTrustedTime() {
+	isProposed := slices.ContainsFunc(k.proposals.ListInFlight(), func(command *metastate.Command) bool { return command.TrustedTime != nil })
+	if isProposed || k.proposals.Next.Rebuild != nil || !k.trusted.isStarted || !k.GetDefinition().HasVersion(model.ClockJumpVersion) || k.IsHalted() {
+		return
 	}
-}
-
-// getRemainingJump returns the part of the stored jump that wall may still have. The rest of its distance from the committed time
-// counts as an outage. If the clocks have gone back by most of the jump, that was either their correction or another slow start, so
-// the result is a jump back from the later time. A jump beyond maxExpiryDelay, which would refuse writes, counts as corrected.
-func (k *Keeper) getRemainingJump(wall Offset) time.Duration {
-	jump, distance := k.State.ClockJump, k.Now()+wall-toDuration(k.State.Time)
-	if distance < jump/2 {
-		if jump > 0 && jump <= maxExpiryDelay {
-			return distance - jump
-		}
-		return 0
+	present, stored, jump := k.trusted.getTrustedTime(k.Now()), cmp.Or(k.State.TrustedTime, &model.TrustedTime{}), k.trusted.getJump()
+	age := toDuration(present.Time - stored.Time).Abs()
+	isDue := age > minStoredAge && (k.isTimeDisputed() || !k.proposals.Next.IsEmpty()) ||
+		age > maxStoredAge && (k.State.TrustedTime != nil || k.Now()-k.StartedAt > maxStoredAge)
+	if isDue || (jump-k.State.ClockJump).Abs() > maxFollowedStep ||
+		present.ConfirmationCount != stored.ConfirmationCount || present.IsTentative != stored.IsTentative || present.HasFloor != stored.HasFloor {
+		k.proposals.Next.TrustedTime, k.proposals.Next.ClockJump = present, jump
 	}
-	return min(jump, distance)
-}
-
-// getJumpToStore returns the next State.ClockJump. It keeps the stored one while that is close, so that drift causes no commit.
-func (k *Keeper) getJumpToStore() time.Duration {
-	jump := max(k.trusted.getJump(), 0)
-	if !k.trusted.isStarted || !k.GetDefinition().HasVersion(model.ClockJumpVersion) || (jump-k.State.ClockJump).Abs() <= maxFollowedStep {
-		return k.State.ClockJump
-	}
-	return jump
 }
 
 // getEarlierTime returns the time that may be committed.
 func (k *Keeper) getEarlierTime() model.ClusterTime {
+	if k.awaitsWitness {
+		return k.clock.getTimeAt(0, k.Now())
+	}
 	return k.clock.getTimeAt(k.clock.offset-max(k.trusted.getJump(), 0), k.Now())
 }
 
@@ -129,44 +95,58 @@ func (k *Keeper) getLaterTime() model.ClusterTime {
 
 // addTrustedTime completes an assignment for node that has a current time.
 func (k *Keeper) addTrustedTime(assignment *wire.TimeAssignment, node model.NodeID) {
-	later := k.getLaterTime()
+	earlier, later := k.getEarlierTime(), k.getLaterTime()
 	assignment.Lag = max(assignment.Lag, later-assignment.Current)
 	if k.GetDefinition().HasVersion(model.ClockJumpVersion) {
-		assignment.RefusesTimeToLive = toDuration(later-k.getEarlierTime()) > maxExpiryDelay
-		if k.trusted.isStarted && k.isWitnessHeard[node] {
-			assignment.Trusted = toClusterTime(k.Now() + k.trusted.offset)
+		assignment.Disputed = assignment.Current - earlier
+		assignment.RefusesTimeToLive = toDuration(later-earlier) > maxExpiryDelay || k.lacksUpperBound()
+		if k.isWitnessHeard[node] {
+			assignment.Trusted = k.trusted.getTrustedTime(k.Now())
 		}
 	}
 }
 
 // ConfirmClockJump is `salvor clock confirm`. present is the operator's time: readings that precede a correction of the clocks by
-// a moment must not be confirmed.
+// a moment must not be confirmed. The confirmation is durable once IsConfirmationStored holds.
 func (k *Keeper) ConfirmClockJump(present time.Time) (api.ClockJump, error) {
 	trusted := &k.trusted
 	if !trusted.isStarted || !k.isMedianDecisive {
 		return api.ClockJump{}, fmt.Errorf("nothing was changed: most wall clocks, and after a jump back the metadata leader's, must first agree within %v", Tolerance)
 	}
-	jump := trusted.getJump()
-	if jump == 0 {
+	if !k.isTimeDisputed() {
 		return api.ClockJump{}, nil
 	}
-	if wallTime := time.Unix(0, int64(k.Now()+trusted.wall)); wallTime.Sub(present).Abs() > maxClockError {
+	jump, wallTime := trusted.getJump(), time.Unix(0, int64(k.Now()+trusted.wall))
+	if clockError := wallTime.Sub(present); clockError.Abs() > maxClockError || (clockError-jump).Abs() < clockError.Abs() {
 		return api.ClockJump{}, fmt.Errorf("nothing was changed: the cluster's wall clocks show %s, and your time is %s; correct the clocks, or pass the present time as --time",
 			wallTime.UTC().Format(time.RFC3339), present.UTC().Format(time.RFC3339))
 	}
-	trusted.offset, trusted.correctionEndsAt, trusted.isUnwitnessed = trusted.wall, 0, false
-	return api.ClockJump{Seconds: jump.Seconds()}, nil
+	confirmed := model.TrustedTime{ConfirmationCount: trusted.ConfirmationCount + 1, Origin: k.GetBallotBase()}
+	trusted.setTimeline(timeline{confirmed, trusted.wall}, trusted.wall, k.Now())
+	return api.ClockJump{Seconds: jump.Seconds(), IsConfirmed: true}, nil
+}
+
+// IsConfirmationStored reports whether the metadata has the last confirmation, or cannot store one.
+func (k *Keeper) IsConfirmationStored() bool {
+	stored := k.State.TrustedTime
+	return !k.GetDefinition().HasVersion(model.ClockJumpVersion) || stored != nil && stored.ConfirmationCount >= k.trusted.ConfirmationCount
 }
 
 func (k *Keeper) listJumpConditions() []api.Condition {
-	jump := k.trusted.getJump()
-	if jump == 0 || !k.trusted.isStarted {
+	if !k.isTimeDisputed() {
 		return nil
 	}
-	effect := "ahead by %v, so keys that are due only by them answer TRYAGAIN"
-	if jump < 0 {
-		effect = "back by %v, so new relative expiries pass up to that much late"
+	var cause string
+	switch jump := k.trusted.getJump(); {
+	case k.trusted.isBelowFloor():
+		cause = fmt.Sprintf("most wall clocks are %v behind the time before the restart, so writes with a relative expiry answer TRYAGAIN",
+			(k.trusted.offset + k.trusted.FloorLead - k.trusted.wall).Round(time.Second))
+	case k.lacksUpperBound():
+		cause = "no two wall clocks have agreed since the restart, so keys expire by the earliest, and writes with a relative expiry answer TRYAGAIN"
+	case jump > 0:
+		cause = fmt.Sprintf("most wall clocks have jumped ahead by %v, so keys that are due only by them answer TRYAGAIN", jump.Round(time.Second))
+	default:
+		cause = fmt.Sprintf("most wall clocks have jumped back by %v, so new relative expiries pass up to that much late", -jump.Round(time.Second))
 	}
-	return []api.Condition{api.NewCondition(api.ConditionClockJumped, api.SubjectCluster, fmt.Sprintf(
-		"most wall clocks have jumped "+effect+"; correct the clocks, or confirm the jump if they are right now", jump.Abs().Round(time.Second)))}
+	return []api.Condition{api.NewCondition(api.ConditionClockJumped, api.SubjectCluster, cause+"; correct the clocks, or confirm them if they are right now")}
 }

@@ -27,7 +27,7 @@ const (
 	maxReadingDelay = 750 * time.Millisecond
 )
 
-// Keeper commits the cluster time when a node needs a later one, so a cluster without a due expiry stores nothing.
+// Keeper commits the cluster time when a node needs a later one. A cluster without a due expiry stores only its trusted time.
 type Keeper struct {
 	*leadership.View
 	proposals *proposal.Queue
@@ -38,11 +38,14 @@ type Keeper struct {
 	trusted trustedClock
 	// isWitnessHeard is set for the nodes whose wire.TimeReport.Trusted this leader has taken.
 	isWitnessHeard map[model.NodeID]bool
-	// isRestart is set unless the leadership began before the bootstrap. isMedianDecisive is set while the votes agree on the offset of clock.
-	isRestart, isMedianDecisive bool
-	// isDisputedByMembers is set while the jump of trusted is the distance from the members' wall clocks at its start.
-	isDisputedByMembers bool
-	sentRenewals        map[model.NodeID]sentRenewals
+	// witnesses holds, by the address of their process, the trusted times that no update has used since trusted was started.
+	witnesses map[string]timeline
+	// awaitsWitness is set while the wall clocks do not count, which ends by witnessDeadline.
+	awaitsWitness   bool
+	witnessDeadline time.Duration
+	// isMedianDecisive is set while the votes determine the offset of clock, and isMedianShared while two of them, or two members, show it.
+	isMedianDecisive, isMedianShared bool
+	sentRenewals                     map[model.NodeID]sentRenewals
 	// readings holds each node's last reported wall clock, and offsets the last one that was certainly not late. An offset
 	// is a vote, so it ends when its node is down or a later reading contradicts it.
 	readings, offsets map[model.NodeID]Offset
@@ -61,7 +64,7 @@ func NewKeeper(view *leadership.View, proposals *proposal.Queue, nodes *liveness
 	return &Keeper{
 		View: view, proposals: proposals, nodes: nodes, outbox: outbox, readings: map[model.NodeID]Offset{},
 		offsets: map[model.NodeID]Offset{}, memberReadings: map[string]memberReading{}, sentRenewals: map[model.NodeID]sentRenewals{},
-		trusted: trustedClock{evidenceAt: noEvidence}, isWitnessHeard: map[model.NodeID]bool{}, isRestart: len(view.State.Partitions) > 0,
+		isWitnessHeard: map[model.NodeID]bool{}, witnesses: map[string]timeline{},
 	}
 }
 
@@ -95,10 +98,10 @@ func (k *Keeper) HandleTimeReport(session *liveness.Session, report wire.TimeRep
 	}
 	if report.WallTime != 0 && isRecent {
 		k.offsets[session.GetNode()] = k.readings[session.GetNode()]
-		k.noteWitness(session.GetNode(), report)
 	} else if (k.readings[session.GetNode()] - k.offsets[session.GetNode()]).Abs() > Tolerance {
 		delete(k.offsets, session.GetNode())
 	}
+	k.noteWitness(session.GetNode(), report.Trusted, isRecent)
 	switch {
 	case report.Awaited == 0:
 	case k.State.Time.HasPassed(report.Awaited):
@@ -130,16 +133,18 @@ func (k *Keeper) AdvanceClusterTime() {
 		}
 		k.nextUpdateAt = k.Now() + clockUpdateInterval
 	}
-	current, jump := k.getEarlierTime(), k.getJumpToStore()
+	current := k.getEarlierTime()
 	// The next leader can derive a time that is ahead of the wall clocks only from the last commit.
-	isUnrecoverable := k.clock.IsAgreed() && min(k.clock.GetLead(k.Now()), k.Now()-k.nextCommitAt) > maxElectionRewind
-	// After a restart it derives the later time from that commit too, so a stored jump must not age.
-	isUnrecoverable = isUnrecoverable || jump > 0 && k.clock.IsAgreed() && k.Now()-k.nextCommitAt > maxElectionRewind
-	if (current.HasPassed(k.awaited) || isUnrecoverable || jump != k.State.ClockJump) && k.Now() >= k.nextCommitAt && !k.IsHalted() {
+	lead := toDuration(current) - k.Now() - (k.clock.offset - max(k.trusted.getJump(), 0))
+	isUnrecoverable := k.trusted.isStarted && min(lead, k.Now()-k.nextCommitAt) > maxElectionRewind
+	if (current.HasPassed(k.awaited) || isUnrecoverable) && k.Now() >= k.nextCommitAt && !k.IsHalted() {
 		k.proposals.Next.Time, k.awaited, k.nextCommitAt = max(k.proposals.Next.Time, current), 0, k.Now()+timeCommitInterval
-		k.proposals.Next.ClockJump = jump
 		k.clock.NoteCommitted(current, k.Now())
+		if k.proposals.Next.TrustedTime == nil {
+			k.proposals.Next.ClockJump = k.State.ClockJump // It counts until the first trusted time is stored.
+		}
 	}
+	k.maybeStoreTrustedTime()
 }
 
 // HandleTimeCommitted sends the time to the nodes that have asked. One that needs a later time asks again.
@@ -155,7 +160,7 @@ func (k *Keeper) HandleTimeCommitted() {
 
 func (k *Keeper) GetTimeAssignment(node model.NodeID) wire.TimeAssignment {
 	assignment := wire.TimeAssignment{Committed: k.State.Time}
-	if k.clock.IsAgreed() {
+	if k.trusted.isStarted {
 		assignment.Current, assignment.Lead = k.clock.GetTime(k.Now()), model.ClusterTime(k.clock.GetLead(k.Now()).Milliseconds())
 		assignment.Lag = model.ClusterTime(k.clock.GetLag(k.Now()).Milliseconds())
 		k.addTrustedTime(&assignment, node)

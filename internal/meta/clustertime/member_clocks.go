@@ -24,7 +24,7 @@ type memberReading struct {
 
 // NeedsMemberClocks reports whether the driver must call HandleMemberClock, several times in each memberReadingLifetime.
 func (k *Keeper) NeedsMemberClocks() bool {
-	return k.needsMemberClocks || k.isDisputedByMembers || (len(k.readings) == 0 || !k.trusted.isStarted) && k.hasMembersOnTwoMachines()
+	return k.needsMemberClocks || (len(k.readings) == 0 || !k.trusted.isStarted || k.trusted.IsTentative) && k.hasMembersOnTwoMachines()
 }
 
 // HandleMemberClock records that the wall clock of the named member, which may be this one, showed wallTime (Unix nanoseconds) after requestedAt.
@@ -50,9 +50,10 @@ func (k *Keeper) addMemberVotes(rackVotes []Offset, isOnlyRack bool) []Offset {
 	switch members := k.listMemberClocks(maxReadingDelay); {
 	case isOnlyRack && len(members) >= 2:
 		return members // If they agree, they outvote the rack. If not, the rack may share the wrong clock.
-	case len(rackVotes) >= 2 && IsDecisive(members):
-		lower, _ := GetMedians(members)
-		return append(rackVotes, lower)
+	case len(rackVotes) >= 2 && len(members) > 0:
+		if lower, _ := GetMedians(members); isSharedByTwo(members, lower) {
+			return append(rackVotes, lower)
+		}
 	}
 	return rackVotes
 }

@@ -1,73 +1,74 @@
 package clustertime
 
 import (
-	"cmp"
-	"math"
-	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
-// After a jump of most wall clocks there are two times: theirs, and the former one as monotonic clocks continue it.
+// The cluster has two times: that of the wall clocks, and the trusted one, which is their reading at an origin without their later jumps.
 //
-// Invariant: neither of the two expires a key that the other keeps. Only the earlier one is committed, and a time to live counts
-// from the later one. The trusted clock has no other effect, so a wrong one can only refuse a request or delay an expiry.
+// Invariant: while either is the true time, no key expires early. Only the earlier one is committed, and a time to live counts from the
+// later one. If both are behind a time that was stored before the origin, neither bounds the true time, and a time to live is refused.
+//
+// The trusted time moves only by drift, to that of a witness that outranks or corrects it, or to a new origin. No duration and no size
+// of a jump shows which time is right, so neither ends a dispute. journal/row-2133-clock-invariant.md has the proofs.
 
-const (
-	// maxFollowedStep is the largest distance from the trusted clock that is no jump. It exceeds Tolerance plus maxReadingDelay.
-	maxFollowedStep = 3 * time.Second
-	// maxAbsorbedJump is the largest jump that the trusted clock follows by itself, at the rate of model.MaxClockDriftPercent.
-	maxAbsorbedJump = maxClockError
-	// correctionPeriod is how long after a start without a witness a jump may be the correction of clocks that started wrong.
-	// Such a jump is accepted once it has lasted that long too, unless it is ahead by more than maxExpiryDelay.
-	correctionPeriod = 5 * time.Minute
-	// maxWitnessLag is how much older than the newest evidence a witness may be. The drift that an older one allows could hide a jump.
-	maxWitnessLag = time.Minute
-)
-
-// witness is the trusted clock of an earlier leader, as a node's monotonic clock has continued it since continuedAt.
-type witness struct {
-	offset      Offset
-	continuedAt time.Duration
-}
-
-func (w witness) isConsistentWith(wall Offset, now time.Duration) bool {
-	return (wall - w.offset).Abs() <= maxFollowedStep+getMaxDrift(now-w.continuedAt)
-}
+// maxFollowedStep is the largest distance from the trusted clock that is no jump. It exceeds Tolerance plus maxReadingDelay.
+const maxFollowedStep = model.MaxFollowedStep
 
 func getMaxDrift(elapsed time.Duration) time.Duration {
 	return elapsed / 100 * model.MaxClockDriftPercent
 }
 
-// trustedClock follows the median wall clock no faster than the leader's monotonic clock can drift.
-type trustedClock struct {
+// timeline is a trusted time on the leader's monotonic clock. offset replaces Time.
+type timeline struct {
+	model.TrustedTime
 	offset Offset
-	// wall is the median wall clock at updatedAt.
-	wall      Offset
-	updatedAt time.Duration
-	// isStarted is set by the first agreement of the wall clocks. Until then, each update derives offset anew.
+}
+
+func newTimeline(trusted *model.TrustedTime, now time.Duration) timeline {
+	return timeline{*trusted, toDuration(trusted.Time) - now}
+}
+
+func (t *timeline) getTrustedTime(now time.Duration) *model.TrustedTime {
+	trusted := t.TrustedTime
+	trusted.Time = toClusterTime(now + t.offset)
+	return &trusted
+}
+
+// replaces reports whether t outranks other, or has the same origin and is closer to wall. A monotonic clock can have stopped for a while.
+func (t *timeline) replaces(other *timeline, wall Offset) bool {
+	rank := t.CompareRank(&other.TrustedTime)
+	return rank > 0 || rank == 0 && (wall-t.offset).Abs() < (wall-other.offset).Abs()
+}
+
+// moveTo changes offset, but not the floor.
+func (t *timeline) moveTo(offset Offset) {
+	if t.HasFloor {
+		t.FloorLead += t.offset - offset
+	}
+	t.offset = offset
+}
+
+func (t *timeline) raiseFloor(floor Offset) {
+	if !t.HasFloor || floor-t.offset > t.FloorLead {
+		t.HasFloor, t.FloorLead = true, floor-t.offset
+	}
+}
+
+// trustedClock follows the drift of the median wall clock, and none of its jumps.
+type trustedClock struct {
+	timeline
+	// wall is the median wall clock at updatedAt. smoothed follows it as fast as clocks can drift, and takes each of its jumps at once.
+	wall, smoothed Offset
+	updatedAt      time.Duration
+	// isStarted is set by the first agreement of the wall clocks. Until then, each update derives the timeline anew.
 	isStarted bool
-	// isUnwitnessed is set while neither a witness nor an operator supports offset. The first witness then replaces it.
-	isUnwitnessed bool
-	// witnesses holds those that no update has used since isStarted was set.
-	witnesses []witness
-	// evidenceAt is the latest witness.continuedAt, or the time of the last step that this leader has seen. It starts at noEvidence.
-	evidenceAt time.Duration
-	// A jump before correctionEndsAt is accepted at acceptAt. Either is 0 if there is no such time.
-	correctionEndsAt, acceptAt time.Duration
 }
 
-const noEvidence time.Duration = math.MinInt64
-
-func (c *trustedClock) addWitness(added witness) {
-	c.witnesses = append(c.witnesses, added)
-	c.dropOldWitnesses(added.continuedAt)
-}
-
-func (c *trustedClock) dropOldWitnesses(evidenceAt time.Duration) {
-	c.evidenceAt = max(c.evidenceAt, evidenceAt)
-	c.witnesses = slices.DeleteFunc(c.witnesses, func(w witness) bool { return w.continuedAt+maxWitnessLag < c.evidenceAt })
+func (c *trustedClock) setTimeline(next timeline, wall Offset, now time.Duration) {
+	c.timeline, c.wall, c.smoothed, c.updatedAt = next, wall, wall, now
 }
 
 // getJump returns how far the wall clocks have jumped ahead, or 0.
@@ -78,45 +79,29 @@ func (c *trustedClock) getJump() time.Duration {
 	return 0
 }
 
-// startAt derives offset from the witnesses and the median wall clock. assumedJump counts if there is no witness.
-func (c *trustedClock) startAt(wall Offset, assumedJump, now time.Duration) {
-	c.wall, c.updatedAt = wall, now
-	switch {
-	case len(c.witnesses) == 0:
-		c.offset = wall - assumedJump
-	case c.hasConsistentWitness(now):
-		c.offset = wall
-	default: // A node that was cut off or paused can have any earlier state of the dispute, so the smallest jump counts.
-		c.offset = slices.MinFunc(c.witnesses, func(a, b witness) int { return cmp.Compare((wall - a.offset).Abs(), (wall - b.offset).Abs()) }).offset
+// isBelowFloor reports whether no reading of a clock has reached the floor. Unless it is tentative, a trusted time with a floor is a
+// stored one, which lacks the duration of the outage.
+func (c *trustedClock) isBelowFloor() bool {
+	latest := c.wall
+	if c.IsTentative {
+		latest = max(latest, c.offset)
 	}
+	return c.HasFloor && latest < c.offset+c.FloorLead-maxFollowedStep
 }
 
 // followWallClock takes the median wall clock once isStarted is set. isDecisive tells that the present votes agree on it.
 func (c *trustedClock) followWallClock(wall Offset, isDecisive bool, now time.Duration) {
-	hasStepped, maxDrift := (wall-c.wall).Abs() > maxFollowedStep, getMaxDrift(now-c.updatedAt)
+	if c.getJump() == 0 {
+		c.smoothed = c.offset
+	}
+	if distance, maxDrift := wall-c.smoothed, getMaxDrift(now-c.updatedAt); distance.Abs() > maxFollowedStep {
+		c.smoothed = wall
+	} else if isDecisive {
+		drift := min(max(distance, -maxDrift), maxDrift)
+		c.smoothed, c.offset = c.smoothed+drift, c.offset+drift
+	}
 	c.wall, c.updatedAt = wall, now
-	if distance := wall - c.offset; distance.Abs() <= maxAbsorbedJump {
-		c.offset += min(max(distance, -maxDrift), maxDrift)
+	if c.getJump() == 0 && !c.IsTentative && !c.isBelowFloor() {
+		c.HasFloor, c.FloorLead = false, 0
 	}
-	if hasStepped {
-		c.dropOldWitnesses(now)
-	}
-	if c.isUnwitnessed && len(c.witnesses) > 0 {
-		c.startAt(wall, 0, now)
-		c.isUnwitnessed, c.correctionEndsAt, c.acceptAt = false, 0, 0
-	}
-	if hasStepped || c.getJump() == 0 {
-		c.acceptAt = 0
-	}
-	if hasStepped && now < c.correctionEndsAt {
-		c.acceptAt = now + correctionPeriod
-	}
-	if c.getJump() != 0 && c.hasConsistentWitness(now) || c.acceptAt != 0 && now >= c.acceptAt && isDecisive && c.getJump() <= maxExpiryDelay {
-		c.offset = wall
-	}
-	c.witnesses = nil
-}
-
-func (c *trustedClock) hasConsistentWitness(now time.Duration) bool {
-	return slices.ContainsFunc(c.witnesses, func(w witness) bool { return w.isConsistentWith(c.wall, now) })
 }

@@ -72,7 +72,7 @@ func (e *evidence) newForcedState(kept *branch, base *metastate.State, replaced 
 	}
 	state := &metastate.State{
 		Definition: definition, Lineage: kept.lineage, Time: base.Time, Policy: metastate.RebuildPolicy(definition.Retained.Policy),
-		Partitions: make([]metastate.Partition, definition.Partitions), ClockJump: base.ClockJump,
+		Partitions: make([]metastate.Partition, definition.Partitions), ClockJump: base.ClockJump, TrustedTime: base.TrustedTime,
 	}
 	if definition.HasVersion(model.ProvenHistoryVersion) {
 		state.ForcedDefinition = new(*definition)

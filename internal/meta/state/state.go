@@ -30,7 +30,7 @@ func DecodeVersioned(data []byte, value msgp.Unmarshaler) error {
 func (c *Command) IsEmpty() bool {
 	return c.Rollback == "" && c.Rebuild == nil && c.Start == nil && c.Policy == nil && c.Roster == nil && c.Definition == nil && len(c.Addresses)+len(c.Recommissions)+len(c.Zones) == 0 &&
 		len(c.Registrations)+len(c.Decommissions)+len(c.Drains)+len(c.Changes)+len(c.Limits)+len(c.Progress)+len(c.Holders) == 0 &&
-		len(c.Donations)+len(c.Silences) == 0 && c.Time == 0
+		len(c.Donations)+len(c.Silences) == 0 && c.Time == 0 && c.TrustedTime == nil
 }
 
 // Clone returns a copy that later commands do not change.
@@ -83,8 +83,9 @@ func (s *State) applyCommand(revision model.Revision, command *Command, applyCha
 	}
 	revision = s.addRevision(revision, command.Start)
 	s.Applied, s.Rollback = revision, cmp.Or(s.Rollback, command.Rollback)
-	if command.Time != 0 {
-		s.Time, s.ClockJump = max(s.Time, command.Time), command.ClockJump
+	s.Time = max(s.Time, command.Time)
+	if command.TrustedTime != nil || command.Time != 0 && s.TrustedTime == nil {
+		s.TrustedTime, s.ClockJump = command.TrustedTime, command.ClockJump
 	}
 	s.applyConfirmation(command)
 	if command.Rebuild != nil {

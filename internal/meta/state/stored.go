@@ -139,8 +139,9 @@ type State struct {
 	Confirmed model.Revision
 	// ForcedDefinition is the Definition that the last forced rebuild has stored, or nil. It needs model.ProvenHistoryVersion.
 	ForcedDefinition *model.Definition
-	// ClockJump is the unconfirmed jump ahead of the wall clocks when Time was committed, or 0. It needs model.ClockJumpVersion.
-	ClockJump time.Duration
+	// ClockJump is the unconfirmed jump ahead of the wall clocks at TrustedTime, which may be nil. Both need model.ClockJumpVersion.
+	ClockJump   time.Duration
+	TrustedTime *model.TrustedTime
 }
 
 // Change replaces the record whose epoch precedes Record's.
@@ -217,6 +218,7 @@ type Command struct {
 	Lineage *model.Lineage
 	// EndedRuns accompanies Registrations. It needs model.MarkContentVersion.
 	EndedRuns []EndedRun
-	// ClockJump replaces State.ClockJump if Time is not 0.
-	ClockJump time.Duration
+	// ClockJump and TrustedTime replace those of State if TrustedTime is not nil. Earlier programs have stored ClockJump with Time.
+	ClockJump   time.Duration
+	TrustedTime *model.TrustedTime
 }

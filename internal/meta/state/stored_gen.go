@@ -211,8 +211,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 28
-	o = append(o, 0xdc, 0x0, 0x1c)
+	// array header, size 29
+	o = append(o, 0xdc, 0x0, 0x1d)
 	o = msgp.AppendUint64(o, z.Stamp)
 	o = msgp.AppendString(o, z.Rollback)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Registrations)))
@@ -392,6 +392,15 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendDuration(o, z.ClockJump)
+	if z.TrustedTime == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.TrustedTime.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TrustedTime")
+			return
+		}
+	}
 	return
 }
 
@@ -924,6 +933,25 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.TrustedTime = nil
+		} else {
+			if z.TrustedTime == nil {
+				z.TrustedTime = new(model.TrustedTime)
+			}
+			bts, err = z.TrustedTime.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TrustedTime")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1020,6 +1048,11 @@ func (z *Command) Msgsize() (s int) {
 		s += z.EndedRuns[za0013].Msgsize()
 	}
 	s += msgp.DurationSize
+	if z.TrustedTime == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.TrustedTime.Msgsize()
+	}
 	return
 }
 
@@ -2243,8 +2276,8 @@ func (z RunStart) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -2335,6 +2368,15 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendDuration(o, z.ClockJump)
+	if z.TrustedTime == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.TrustedTime.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TrustedTime")
+			return
+		}
+	}
 	return
 }
 
@@ -2559,6 +2601,25 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.TrustedTime = nil
+		} else {
+			if z.TrustedTime == nil {
+				z.TrustedTime = new(model.TrustedTime)
+			}
+			bts, err = z.TrustedTime.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TrustedTime")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -2604,5 +2665,10 @@ func (z *State) Msgsize() (s int) {
 		s += z.ForcedDefinition.Msgsize()
 	}
 	s += msgp.DurationSize
+	if z.TrustedTime == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.TrustedTime.Msgsize()
+	}
 	return
 }

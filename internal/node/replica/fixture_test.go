@@ -54,6 +54,7 @@ func (h *testHost) EstimateClusterTime() (model.ClusterTime, bool) {
 	return h.estimatedTime, h.estimatedTime != 0
 }
 
+func (h *testHost) IsExpiryDisputed(model.ClusterTime) bool   { return false }
 func (h *testHost) GetExpiryStart() (model.ClusterTime, bool) { return h.EstimateClusterTime() }
 
 func (h *testHost) GetTimeToLiveOrigin() model.ClusterTime {

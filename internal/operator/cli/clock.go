@@ -17,7 +17,8 @@ func newClockCommand() *cobra.Command {
 Run it only if the clocks are right now. After a jump ahead, every key that is due by them expires for good.
 If the clocks are wrong, correct them instead: that ends the condition too.
 
-It changes nothing unless the cluster's clocks are within a minute of this machine's, or of --time.`,
+It changes nothing unless the cluster's clocks are within a minute of this machine's, or of --time,
+and closer to it than the time before the jump is.`,
 	}
 	present := addParsedFlag(confirm, "time", "the present time `T`, in RFC 3339 (default: this machine's clock)", parseTime)
 	command := &cobra.Command{Use: "clock", Short: "Confirm a jump of the wall clocks"}
@@ -31,10 +32,13 @@ It changes nothing unless the cluster's clocks are within a minute of this machi
 			return err
 		}
 		return printResult(o.Command, jump, func(output io.Writer) {
-			if jump.Seconds == 0 {
-				fmt.Fprintln(output, "The cluster follows the wall clocks already; nothing was changed.")
-			} else {
+			switch {
+			case jump.Seconds != 0:
 				fmt.Fprintf(output, "Confirmed a jump of %v.\n", time.Duration(jump.Seconds*float64(time.Second)).Round(time.Second))
+			case jump.IsConfirmed:
+				fmt.Fprintln(output, "Confirmed the time of the wall clocks.")
+			default:
+				fmt.Fprintln(output, "The cluster follows the wall clocks already; nothing was changed.")
 			}
 			o.printNextCommand(output, "status")
 		})

@@ -63,6 +63,7 @@ func (p *testPartition) HasVersion(version model.ClusterVersion) bool { return p
 func (p *testPartition) EstimateClusterTime() (model.ClusterTime, bool) {
 	return p.env.CommittedTime, true
 }
+func (p *testPartition) IsExpiryDisputed(model.ClusterTime) bool   { return false }
 func (p *testPartition) GetExpiryStart() (model.ClusterTime, bool) { return p.env.CommittedTime, true }
 func (p *testPartition) GetTimeToLiveOrigin() model.ClusterTime    { return p.env.CommittedTime }
 func (p *testPartition) AwaitClusterTime(model.ClusterTime, func(bool)) {

@@ -54,6 +54,11 @@ func (f *clockFaults) disturbProcesses() {
 }
 
 func (f *clockFaults) writeAndCheckKeys() {
+	f.writeTimedKey()
+	f.checkKeys()
+}
+
+func (f *clockFaults) writeTimedKey() {
 	ttl := [...]time.Duration{15 * time.Second, time.Hour}[f.random.IntN(2)]
 	f.WithArguments(history.Arguments{TTL: ttl}, func() {
 		sentAt := f.Now()
@@ -61,6 +66,9 @@ func (f *clockFaults) writeAndCheckKeys() {
 			f.keys = append(f.keys, timedKey{write, sentAt + ttl})
 		}
 	})
+}
+
+func (f *clockFaults) checkKeys() {
 	var reads []*sim.Call
 	for _, key := range f.keys {
 		reads = append(reads, f.Send(f.getServer().ID, wire.OperationGet, key.write.Key))

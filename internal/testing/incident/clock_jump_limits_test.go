@@ -11,62 +11,234 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
+// restartAfterAnOutage stops every process for outage, during which all wall clocks step by shift.
+func (s *scenario) restartAfterAnOutage(outage, shift time.Duration) {
+	s.storeTrustedTime()
+	s.restartWithoutWitness(outage, func() { s.ShiftAllWallClocks(shift) })
+}
+
+// restartWithoutWitness stops every process for outage, and calls setClocks before the new ones have exchanged a message.
+func (s *scenario) restartWithoutWitness(outage time.Duration, setClocks func()) {
+	s.DeposeLeader(0)
+	s.cutPower(s.Nodes...)
+	s.Run(outage)
+	s.restartCluster(s.Nodes...)
+	setClocks()
+	s.waitUntilHealthy()
+	s.Run(observationPeriod)
+}
+
 func TestWrongJumpSoonAfterARestart(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		write := s.writeExpiringKey(time.Hour)
 		s.restartWithShiftedClocks(0)
 		s.Run(observationPeriod)
 		s.jumpAllClocks(2 * time.Hour)
-		s.Run(correctionPeriod)
-		read := s.Request(s.getServer().ID, wire.OperationGet, write.Key)
-		knownbug.ExpectSymptom(s.t, 2133, read.IsOK() && !read.Response.Found, "the jump counts as a correction, so the key has expired")
+		s.Run(longJumpDuration)
+		s.requireRefusedRead(write)
+		s.jumpAllClocks(-2 * time.Hour)
+		s.requireValues(write)
 	})
 }
 
+// The cluster sees the same as after an outage that was shorter by the clocks' error, followed by a wrong jump.
 func TestCorrectionAfterARestartAndAnElection(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
-		s.writeExpiringKey(time.Hour)
-		s.restartWithShiftedClocks(-10 * time.Minute)
-		s.Run(observationPeriod)
+		write := s.writeExpiringKey(time.Hour)
+		s.restartAfterAnOutage(time.Hour-time.Minute, -10*time.Minute)
 		s.replaceMetadataLeader()
 		s.jumpAllClocks(10 * time.Minute)
-		require.True(s.t, s.HasClockJump())
-		s.Run(correctionPeriod)
+		s.Run(time.Minute)
 		knownbug.ExpectSymptom(s.t, 4107, s.HasClockJump(), "the condition lasts although every clock is right")
+		s.requireRefusedRead(write)
+		s.confirmClockJump(0)
+		s.requireAbsent(write)
+	})
+}
+
+// The cluster sees the same as after an outage that was longer by the clocks' error.
+func TestStartOfEveryProcessWithClocksThatAreAhead(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		write := s.writeExpiringKey(time.Hour)
+		s.restartAfterAnOutage(time.Second, 2*time.Hour)
+		read := s.Get(write.Key)
+		knownbug.ExpectSymptom(s.t, 2133, read.IsOK() && !read.Response.Found, "the key has expired")
 	})
 }
 
 func TestScanDuringAJumpAhead(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
-		s.writeExpiringKey(time.Hour)
-		require.Equal(s.t, wire.StatusOK, s.ScanPage(0, "", 100, 0).Status)
+		due, disputed := s.writeExpiringKey(time.Second), s.writeExpiringKey(time.Hour)
 		s.jumpAllClocks(2 * time.Hour)
-		knownbug.ExpectSymptom(s.t, 4108, s.ScanPage(0, "", 100, 0).Status == wire.StatusTryAgain, "a key whose expiry is in dispute fails the scan")
+		page := s.ScanPage(0, "", 100, 0)
+		require.Equal(s.t, wire.StatusOK, page.Status)
+		require.Contains(s.t, page.Keys, []byte(disputed.Key))
+		require.NotContains(s.t, page.Keys, []byte(due.Key))
 	})
 }
 
-// readAfterASecondSlowStart starts the clocks slow by clockError twice, uptime after an unconfirmed correction. It then writes a key with
-// half of clockError to live, and reads that after the second correction.
-func (s *scenario) readAfterASecondSlowStart(clockError, uptime time.Duration) *sim.Call {
-	s.restartWithShiftedClocks(-clockError)
-	s.Run(observationPeriod)
-	s.jumpAllClocks(clockError)
-	s.Run(uptime)
-	s.restartWithShiftedClocks(-clockError)
-	write := s.writeExpiringKey(clockError / 2)
-	s.jumpAllClocks(clockError)
-	s.confirmClockJump(0)
-	return s.Get(write.Key)
-}
-
-func TestSecondSlowStartLongAfterACorrectionShortensNoTTL(t *testing.T) {
+// An attempt that waits can outlast its client's timeout, and then has an unknown outcome.
+func TestWriteOfAKeyThatIsNearlyDueDuringAJumpIsRefusedAtOnce(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
-		require.True(s.t, s.readAfterASecondSlowStart(3*time.Minute, 2*time.Minute).Response.Found)
+		const ttl = 10 * time.Second
+		write, dueAt := s.writeExpiringKey(ttl), s.Now()+ttl
+		s.jumpAllClocks(2 * time.Hour)
+		s.Run(dueAt - 4*quietPeriod - s.Now())
+		deletion := s.Send(s.getServer().ID, wire.OperationDelete, write.Key)
+		s.Run(quietPeriod)
+		require.Equal(s.t, wire.StatusTryAgain, deletion.Response.Status)
 	})
 }
 
-func TestSecondStartWithClocksThatAreADaySlow(t *testing.T) {
+// The first start is slow by less than its outage, so that only the unconfirmed correction contradicts the second.
+func TestSecondSlowStartShortensNoTTL(t *testing.T) {
+	type variant struct{ clockError, uptime time.Duration }
+	variants := map[string]variant{"hours": {2 * time.Hour, 0}, "a day": {24 * time.Hour, 0}, "long after the correction": {3 * time.Minute, 2 * time.Minute}}
+	runVariants(t, sim.Options{}, variants, func(s *scenario, v variant) {
+		s.restartAfterAnOutage(v.clockError+time.Minute, -v.clockError)
+		require.False(s.t, s.HasClockJump())
+		s.jumpAllClocks(v.clockError)
+		s.Run(v.uptime)
+		s.restartWithoutWitness(time.Second, func() { s.ShiftAllWallClocks(-v.clockError) })
+		require.True(s.t, s.HasClockJump())
+		require.Equal(s.t, wire.StatusTryAgain, s.requestTimeToLive(v.clockError/2).Response.Status)
+		s.jumpAllClocks(v.clockError)
+		s.confirmClockJump(0)
+		s.requireValues(s.writeExpiringKey(v.clockError / 2))
+	})
+}
+
+func TestStartBehindTheStoredTimeShortensNoTTL(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
-		knownbug.ExpectSymptom(s.t, 4106, !s.readAfterASecondSlowStart(24*time.Hour, 0).Response.Found, "the key has expired early")
+		s.restartAfterAnOutage(time.Hour, -year)
+		s.replaceMetadataLeader()
+		require.Equal(s.t, wire.StatusTryAgain, s.requestTimeToLive(time.Minute).Response.Status)
+		s.jumpAllClocks(year)
+		write := s.writeExpiringKey(time.Minute)
+		s.confirmClockJump(0)
+		s.requireValues(write)
+	})
+}
+
+func TestIdleClusterStoresItsTime(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.Run(150 * time.Second)
+		s.restartWithoutWitness(time.Second, func() { s.ShiftAllWallClocks(-80 * time.Second) })
+		require.True(s.t, s.HasClockJump())
+	})
+}
+
+func TestJumpBackOutlastsARestart(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.writeExpiringKey(time.Hour)
+		s.jumpAllClocks(-2 * time.Hour)
+		s.restartWithoutWitness(time.Minute, func() {})
+		write := s.writeExpiringKey(time.Hour)
+		s.jumpAllClocks(2 * time.Hour)
+		require.False(s.t, s.HasClockJump())
+		s.requireValues(write)
+	})
+}
+
+func TestStartWithThreeDifferentClocksExpiresNoKeyEarly(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		write := s.writeExpiringKey(time.Hour)
+		shiftTwoClocks := func(offset time.Duration) {
+			s.a.ShiftWallClock(offset)
+			s.b.ShiftWallClock(2 * offset)
+		}
+		s.restartWithoutWitness(time.Minute, func() { shiftTwoClocks(year) })
+		s.requireRefusedRead(write)
+		s.replaceMetadataLeader()
+		s.requireRefusedRead(write)
+		shiftTwoClocks(-year)
+		s.Run(2 * observationPeriod)
+		require.False(s.t, s.HasClockJump())
+		s.requireValues(write, s.writeExpiringKey(time.Hour))
+	})
+}
+
+func TestCorrectionOfTheMembersAfterAnElectionEndsTheirDispute(t *testing.T) {
+	runVariants(t, sim.Options{}, clockErrors, func(s *scenario, clockError time.Duration) {
+		s.configureMembers("member0:1")
+		s.SetFollowerClocks(sim.FollowerClock{Error: clockError}, sim.FollowerClock{Error: clockError})
+		s.restartAfterAnOutage(time.Second, 0)
+		s.replaceMetadataLeader()
+		require.True(s.t, s.HasClockJump())
+		s.SetFollowerClocks(sim.FollowerClock{}, sim.FollowerClock{})
+		s.Run(observationPeriod)
+		require.False(s.t, s.HasClockJump())
+		s.requireValues(s.writeExpiringKey(time.Hour))
+	})
+}
+
+func TestMemberThatKeptRunningIsAWitness(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		write := s.writeExpiringKey(time.Hour)
+		s.storeTrustedTime()
+		s.cutPower(s.Nodes...)
+		s.Run(2 * observationPeriod)
+		s.ShiftAllWallClocks(year)
+		s.ReelectLeader()
+		s.startNodes(s.Nodes...)
+		s.Run(2 * observationPeriod)
+		s.requireRefusedRead(write)
+		s.jumpAllClocks(-year)
+		s.requireValues(write)
+	})
+}
+
+func TestConfirmationOfASmallWrongJumpIsRefused(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.writeExpiringKey(time.Hour)
+		s.jumpAllClocks(20 * time.Second)
+		_, err := s.ConfirmClockJump(0)
+		require.ErrorContains(s.t, err, "nothing was changed")
+	})
+}
+
+// The clocks may as well be slow again after a correction, and the stored time is all that bounds the true one.
+func TestJumpThatIsCorrectedDuringAnOutageRefusesATimeToLive(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.writeExpiringKey(time.Hour)
+		s.jumpAllClocks(2 * time.Hour)
+		s.restartWithoutWitness(time.Minute, func() { s.ShiftAllWallClocks(-2 * time.Hour) })
+		require.Equal(s.t, wire.StatusTryAgain, s.requestTimeToLive(time.Hour).Response.Status)
+	})
+}
+
+// The restarted nodes agree before the running one has reported its trusted time.
+func TestNewLeaderWaitsForTheRunningNode(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		write := s.writeExpiringKey(time.Hour)
+		s.storeTrustedTime()
+		s.DeposeLeader(0)
+		s.killNodes(s.b, s.c)
+		s.ShiftAllWallClocks(year)
+		s.ElectLeader()
+		isTimeWithheld := true
+		interceptMessages(s, s.a.Address(), sim.Meta, sim.Deliver, func(heartbeat *wire.Heartbeat) bool {
+			if isTimeWithheld {
+				heartbeat.Renewed, heartbeat.Time.Trusted, heartbeat.Time.Awaited = 0, nil, 1+s.GetState().Time
+			}
+			return true
+		})
+		s.b.Start()
+		s.c.Start()
+		s.Run(5 * quietPeriod / 2)
+		isTimeWithheld = false
+		s.Run(observationPeriod)
+		s.jumpAllClocks(-year)
+		s.requireValues(write)
+	})
+}
+
+func TestLeaderWhoseMonotonicClockHasStoppedRaisesNoJump(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.writeExpiringKey(time.Hour)
+		s.Run(observationPeriod)
+		s.StopLeaderMonotonicClock(10 * time.Second)
+		s.Run(2 * observationPeriod)
+		require.False(s.t, s.HasClockJump())
 	})
 }

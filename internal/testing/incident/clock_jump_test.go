@@ -7,15 +7,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// correctionPeriod is the time after a restart in which, and after which, a jump of the clocks needs no confirmation.
-// It includes the drift of the leader's monotonic clock.
-const correctionPeriod = 5 * time.Minute * (100 + model.MaxClockDriftPercent) / 100
+// longJumpDuration is how long a script lets a jump last to show that no duration makes the cluster accept it.
+const longJumpDuration = 5 * time.Minute * (100 + model.MaxClockDriftPercent) / 100
+
+// storeTrustedTime makes the leader propose an entry, which has its trusted time. An idle leader does that once a minute.
+func (s *scenario) storeTrustedTime() {
+	write := s.writeExpiringKey(time.Second)
+	s.Run(observationPeriod)
+	s.requireAbsent(write)
+}
+
+func (s *scenario) requestTimeToLive(ttl time.Duration) (write *sim.Call) {
+	s.WithArguments(history.Arguments{TTL: ttl}, func() { write = s.Request(s.getServer().ID, wire.OperationSet, s.newKey(0)) })
+	return write
+}
 
 func (s *scenario) jumpAllClocks(offset time.Duration) {
 	s.ShiftAllWallClocks(offset)
@@ -90,11 +100,15 @@ func TestKeyThatIsDueOnlyByAJumpIsRefusedAtOnce(t *testing.T) {
 	})
 }
 
-func TestJumpThatIsCorrectedDuringAnOutageNeedsNoConfirmation(t *testing.T) {
+// The cluster sees the same in TestSecondSlowStartShortensNoTTL.
+func TestJumpThatIsCorrectedDuringAnOutageEndsByAConfirmation(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		expired, lasting := s.writeExpiringKey(time.Hour), s.writeExpiringKey(3*time.Hour)
 		s.jumpAllClocks(year)
 		s.restartWithShiftedClocks(2*time.Hour - year)
+		s.Run(observationPeriod)
+		s.requireRefusedRead(expired)
+		s.confirmClockJump(2 * time.Hour)
 		s.requireAbsent(expired)
 		s.requireValues(lasting)
 		require.False(s.t, s.HasClockJump())
@@ -126,23 +140,14 @@ func TestLargeJumpRefusesATimeToLive(t *testing.T) {
 }
 
 func TestCorrectionAfterARestartDeletesNoLaterKey(t *testing.T) {
-	type variant struct {
-		clockError time.Duration
-		endJump    func(*scenario)
-	}
-	confirm, wait := func(s *scenario) { s.confirmClockJump(0) }, func(s *scenario) { s.Run(correctionPeriod) }
-	variants := map[string]variant{
-		"slow, confirmed": {-2 * time.Hour, confirm}, "slow, no operator": {-2 * time.Hour, wait},
-		"fast, confirmed": {2 * time.Hour, confirm}, "fast, no operator": {2 * time.Hour, wait},
-	}
-	runVariants(t, sim.Options{}, variants, func(s *scenario, v variant) {
+	variants := map[string]time.Duration{"slow": -2 * time.Hour, "fast": 2 * time.Hour}
+	runVariants(t, sim.Options{}, variants, func(s *scenario, clockError time.Duration) {
 		before := s.writeExpiringKey(time.Hour)
-		s.restartWithShiftedClocks(v.clockError)
-		s.Run(observationPeriod)
-		s.jumpAllClocks(-v.clockError)
+		s.restartAfterAnOutage(time.Minute, clockError)
+		s.jumpAllClocks(-clockError)
 		require.True(s.t, s.HasClockJump())
 		after := s.writeExpiringKey(time.Hour)
-		v.endJump(s)
+		s.confirmClockJump(0)
 		s.replaceMetadataLeader()
 		require.False(s.t, s.HasClockJump())
 		short := s.writeExpiringKey(time.Second)
@@ -152,23 +157,37 @@ func TestCorrectionAfterARestartDeletesNoLaterKey(t *testing.T) {
 	})
 }
 
-func TestOnlyAJumpSoonAfterARestartEndsByItself(t *testing.T) {
+func TestJumpLongAfterARestartDoesNotEndByItself(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		write := s.writeExpiringKey(time.Hour)
 		s.restartWithShiftedClocks(0)
-		s.Run(correctionPeriod + observationPeriod)
+		s.Run(longJumpDuration + observationPeriod)
 		s.jumpAllClocks(2 * time.Hour)
-		s.Run(correctionPeriod)
+		s.Run(longJumpDuration)
 		s.requireRefusedRead(write)
 	})
 }
 
-func TestSmallJumpEndsByItself(t *testing.T) {
+func TestSmallJumpExpiresNoKeyEarly(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
-		s.writeExpiringKey(time.Hour)
-		s.jumpAllClocks(4 * time.Second)
-		require.True(s.t, s.HasClockJump())
-		s.Run(2 * time.Minute)
+		const ttl, jump = 5 * time.Minute, 10 * time.Second
+		write, dueAt := s.writeExpiringKey(ttl), s.Now()+ttl
+		s.jumpAllClocks(jump)
+		s.Run(dueAt - 2*time.Second - s.Now())
+		s.requireRefusedRead(write)
+		s.jumpAllClocks(-jump)
+		require.False(s.t, s.HasClockJump())
+	})
+}
+
+func TestOrdinaryStepsOfTheClocksNeedNoOperator(t *testing.T) {
+	runVariants(t, sim.Options{}, map[string]time.Duration{"ahead": 2500 * time.Millisecond, "back": -2500 * time.Millisecond}, func(s *scenario, step time.Duration) {
+		s.restartAfterAnOutage(time.Minute, -step)
+		s.jumpAllClocks(step)
+		require.False(s.t, s.HasClockJump())
+		s.Run(150 * time.Second)
+		s.jumpAllClocks(step)
+		s.replaceMetadataLeader()
 		require.False(s.t, s.HasClockJump())
 	})
 }
@@ -208,9 +227,9 @@ func TestNodeThatMissedAConfirmationRevivesNoJump(t *testing.T) {
 		s.cutFromMeta(s.a)
 		s.c.Start()
 		s.ElectLeader()
-		s.waitUntil("only the outdated node has a former time", s.HasClockJump)
+		s.requireNever(2*observationPeriod, "the outdated node revives the jump", s.HasClockJump)
 		s.Heal()
-		s.waitUntil("the other node has refuted it", func() bool { return !s.HasClockJump() })
+		s.requireNever(2*observationPeriod, "the other node revives the jump", s.HasClockJump)
 	})
 }
 
@@ -238,7 +257,7 @@ func TestLargeJumpAheadAfterARestartNeedsAConfirmation(t *testing.T) {
 		s.restartWithShiftedClocks(0)
 		s.Run(observationPeriod)
 		s.jumpAllClocks(year)
-		s.Run(correctionPeriod)
+		s.Run(longJumpDuration)
 		s.requireRefusedRead(write)
 	})
 }
@@ -279,7 +298,7 @@ func TestRunningNodeThatReachesANewLeaderLateOpensADispute(t *testing.T) {
 func TestRunningNodeThatMissesTheFirstLeaderAfterAWrongStart(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		_, last := s.readAfterALateWitness(s.replaceMetadataLeader)
-		knownbug.ExpectSymptom(s.t, 4105, !last.Response.Found, "the key has expired for good")
+		require.True(s.t, last.Response.Found)
 	})
 }
 
@@ -337,19 +356,6 @@ func TestSmallStepsBetweenCommitsAddUpToAJump(t *testing.T) {
 			s.Request(s.a.ID, wire.OperationGet, short.Key)
 		}
 		s.jumpAllClocks(-stepCount * step)
-		s.requireValues(write)
-	})
-}
-
-func TestSecondSlowStartBeforeAConfirmationShortensNoTTL(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
-		s.restartWithShiftedClocks(-2 * time.Hour)
-		s.Run(observationPeriod)
-		s.jumpAllClocks(2 * time.Hour)
-		s.restartWithShiftedClocks(-2 * time.Hour)
-		write := s.writeExpiringKey(time.Hour)
-		s.jumpAllClocks(2 * time.Hour)
-		s.confirmClockJump(0)
 		s.requireValues(write)
 	})
 }

@@ -20,8 +20,6 @@ func (s *schedule) endFaults(wait func()) {
 	s.tracef("the faults end")
 	if s.wallClocks.worst == history.ManyClocksWrong {
 		s.synchronizeWallClocks()
-	}
-	if s.wallClocks.offset != 0 { // Clocks that are right again must need no operator.
 		s.confirmClockJumpsRepeatedly()
 	}
 	s.Filter = nil

@@ -58,6 +58,7 @@ type metaLeader struct {
 type followerDriver struct{ meta.Driver }
 
 func (followerDriver) Now() time.Duration               { return 0 }
+func (followerDriver) GetWallTime() int64               { return 0 }
 func (followerDriver) PublishRoutes(*wire.RoutingReply) {}
 
 func (c *Cluster) newArchive() *meta.Service {
@@ -128,6 +129,15 @@ func (c *Cluster) ElectLeader() {
 			node.run.connectToLeader()
 		}
 	}
+}
+
+// ReelectLeader starts a new term in the process of the present leader, which has no proposal in flight.
+func (c *Cluster) ReelectLeader() {
+	leader := c.meta.leader
+	leader.service.BecomeFollower()
+	c.meta.term++
+	leader.term = c.meta.term
+	leader.service.BecomeLeader(leader.term, c.random.Uint64())
 }
 
 // SetLeaderEventLoop makes runEvent run every later event of the present leader. runEvent must call the leader's Flush.

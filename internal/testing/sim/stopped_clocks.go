@@ -8,3 +8,11 @@ func (n *Node) StopMonotonicClock(duration time.Duration) {
 	n.cluster.countFault("stopped monotonic clock", n.Address())
 	n.run.startedAt += duration
 }
+
+// StopLeaderMonotonicClock pauses the metadata leader with its monotonic clock, and returns once it has resumed.
+func (c *Cluster) StopLeaderMonotonicClock(duration time.Duration) {
+	c.PauseLeader(duration)
+	c.Run(duration - time.Microsecond)
+	c.meta.leader.startedAt += duration - time.Microsecond
+	c.Run(time.Microsecond)
+}

@@ -53,8 +53,9 @@ func (c *Cluster) ShiftAllWallClocks(offset time.Duration) {
 	c.wallClocks.offset, c.wallClocks.worst = c.wallClocks.offset+offset, history.ManyClocksWrong
 }
 
-// synchronizeWallClocks ends the errors of single clocks. While no two agree, a key that is due cannot be read.
+// synchronizeWallClocks corrects every clock but a single wrong one of the leader.
 func (c *Cluster) synchronizeWallClocks() {
+	c.wallClocks.offset = 0
 	for _, node := range c.Nodes {
 		if node.run != nil {
 			node.run.wallOffset = 0
@@ -79,15 +80,16 @@ func (c *Cluster) ConfirmClockJump(clockError time.Duration) (api.ClockJump, err
 
 func (c *Cluster) newClockConfirmation(clockError time.Duration) func(*meta.Leader, func(api.ClockJump, error)) {
 	return func(leader *meta.Leader, done func(api.ClockJump, error)) {
-		done(leader.ConfirmClockJump(time.Unix(0, c.GetTrueWallTime()).Add(clockError)))
+		leader.ConfirmClockJump(time.Unix(0, c.GetTrueWallTime()).Add(clockError), done)
 	}
 }
 
-// confirmClockJumpsRepeatedly answers the alarm of a jump of all clocks, which no schedule corrects. A new leader raises it only once
-// the clocks have agreed, which may be after the partitions are healthy.
+// confirmClockJumpsRepeatedly answers the alarm that follows a correction of the clocks, but not while a node runs that has known the
+// true time. A new leader raises it only once the clocks have agreed, which may be after the partitions are healthy.
 func (c *Cluster) confirmClockJumpsRepeatedly() {
-	if c.HasClockJump() {
-		StartCommand(c, c.newClockConfirmation(c.wallClocks.offset), func(api.ClockJump, error) {})
+	hasWitness := slices.ContainsFunc(c.Nodes, func(node *Node) bool { return node.run != nil && node.run.isTimeWitness })
+	if !hasWitness && c.HasClockJump() {
+		StartCommand(c, c.newClockConfirmation(0), func(api.ClockJump, error) {})
 	}
 	c.After(200*time.Millisecond, c.confirmClockJumpsRepeatedly)
 }

@@ -102,8 +102,8 @@
   test: TestMembersDecideBetweenTwoRacks
 - name: members_vote_only_if_they_agree
   file: meta/clustertime/member_clocks.go
-  text: 'IsDecisive(members)'
-  replacement: 'len(members) > 0'
+  text: 'isSharedByTwo(members, lower)'
+  replacement: 'true'
   package: testing/incident
   test: TestMembersThatDisagreeDecideNothingBetweenTwoRacks
 - name: late_member_reading_has_no_vote

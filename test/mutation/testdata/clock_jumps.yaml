@@ -11,23 +11,17 @@
   package: testing/incident
   test: TestJumpBackAndItsCorrectionShortenNoTTL
 - name: new_leader_asks_the_nodes_for_the_former_time
-  file: meta/clustertime/jumps.go
-  text: 'report.Trusted != 0'
-  replacement: 'false'
+  file: meta/clustertime/origins.go
+  text: 'if isNew || isAhead {'
+  replacement: 'if isNew && false || isAhead {'
   package: testing/incident
   test: TestJumpOfAllClocksInARunningCluster
 - name: jump_outlasts_a_restart
-  file: meta/clustertime/jumps.go
-  text: 'return min(jump, distance)'
-  replacement: 'return 0'
+  file: meta/clustertime/origins.go
+  text: 'origin.offset = wall - k.State.ClockJump'
+  replacement: 'origin.offset = wall'
   package: testing/incident
   test: TestJumpOfAllClocksInARunningCluster
-- name: stored_jump_ends_with_clocks_that_have_gone_back
-  file: meta/clustertime/jumps.go
-  text: 'distance < jump/2'
-  replacement: 'false'
-  package: testing/incident
-  test: TestJumpThatIsCorrectedDuringAnOutageNeedsNoConfirmation
 - name: large_jump_refuses_a_time_to_live
   file: meta/clustertime/jumps.go
   text: '> maxExpiryDelay'
@@ -36,28 +30,10 @@
   test: TestLargeJumpRefusesATimeToLive
 - name: confirmation_needs_the_operators_time
   file: meta/clustertime/jumps.go
-  text: 'wallTime.Sub(present).Abs() > maxClockError'
-  replacement: 'false'
+  text: ' || (clockError-jump).Abs() < clockError.Abs()'
+  replacement: ''
   package: testing/incident
-  test: TestConfirmationOfClocksThatWereJustCorrectedIsRefused
-- name: monotonic_clock_confirms_a_return
-  file: meta/clustertime/jumps.go
-  text: 'min(own, trusted.offset)'
-  replacement: 'min(own, own)'
-  package: testing/incident
-  test: TestReturnOfTheNodesClocksEndsAJumpAlthoughTheLeadersStaysAhead
-- name: only_a_jump_after_a_restart_is_accepted
-  file: meta/clustertime/trusted_clock.go
-  text: 'hasStepped && now < c.correctionEndsAt'
-  replacement: 'hasStepped'
-  package: testing/incident
-  test: TestOnlyAJumpSoonAfterARestartEndsByItself
-- name: later_witness_refutes_a_jump
-  file: meta/clustertime/trusted_clock.go
-  text: 'c.getJump() != 0 && c.hasConsistentWitness(now)'
-  replacement: 'false'
-  package: testing/incident
-  test: TestNodeThatMissedAConfirmationRevivesNoJump
+  test: TestConfirmationOfASmallWrongJumpIsRefused
 - name: lease_ends_by_the_wall_clock
   file: node/heartbeat.go
   text: ' && n.driver.GetWallTime() < n.lease.wallExpiry'
@@ -78,40 +54,22 @@
   test: TestLeaseEndsByTheMonotonicClockIfTheWallClockHasGoneBack
 - name: disputed_key_is_refused_at_once
   file: node/cluster_time.go
-  text: 'return hasJumped &&'
-  replacement: 'return false && hasJumped &&'
+  text: 'if h.IsExpiryDisputed(expiresAt) {'
+  replacement: 'if false {'
   package: testing/incident
   test: TestKeyThatIsDueOnlyByAJumpIsRefusedAtOnce
-- name: old_witness_refutes_no_jump
-  file: meta/clustertime/trusted_clock.go
-  text: 'w.continuedAt+maxWitnessLag < c.evidenceAt'
-  replacement: 'false'
-  package: testing/incident
-  test: TestNodeThatWasCutOffForLongRefutesNoJump
-- name: large_jump_ahead_is_never_accepted
-  file: meta/clustertime/trusted_clock.go
-  text: ' && c.getJump() <= maxExpiryDelay'
-  replacement: ''
-  package: testing/incident
-  test: TestLargeJumpAheadAfterARestartNeedsAConfirmation
 - name: late_witness_opens_a_dispute
-  file: meta/clustertime/trusted_clock.go
-  text: 'c.isUnwitnessed && len(c.witnesses) > 0'
-  replacement: 'false'
+  file: meta/clustertime/origins.go
+  text: ' || best.CompareRank(&trusted.TrustedTime) > 0'
+  replacement: ''
   package: testing/incident
   test: TestRunningNodeThatReachesANewLeaderLateOpensADispute
 - name: members_dispute_restarted_nodes
-  file: meta/clustertime/jumps.go
+  file: meta/clustertime/origins.go
   text: 'return wall - lower, true'
   replacement: 'return 0, true'
   package: testing/incident
   test: TestMembersDisputeTheClocksOfRestartedNodes
-- name: commits_admit_no_further_steps
-  file: meta/clustertime/jumps.go
-  text: 'committed-trusted.offset > 2*maxFollowedStep'
-  replacement: 'committed > trusted.offset'
-  package: testing/incident
-  test: TestSmallStepsBetweenCommitsAddUpToAJump
 - name: forced_rebuild_keeps_the_jump
   file: meta/reconstruction/forced.go
   text: ' ClockJump: base.ClockJump,'
@@ -119,14 +77,80 @@
   package: testing/incident
   test: TestJumpOfAllClocksInARunningCluster
 - name: corrected_members_end_their_dispute
-  file: meta/clustertime/jumps.go
-  text: 'isKnown && lead == 0'
-  replacement: 'isKnown && lead == 0 && false'
+  file: meta/clustertime/origins.go
+  text: 'areMembersKnown && lead == 0'
+  replacement: 'areMembersKnown && lead == 0 && false'
   package: testing/incident
   test: TestCorrectionOfTheMembersEndsTheirDispute
 - name: restart_keeps_the_later_time
-  file: meta/clustertime/jumps.go
-  text: 'return distance - jump'
-  replacement: 'return 0'
+  file: meta/clustertime/origins.go
+  text: 'origin.raiseFloor(max(origin.offset, storedWall))'
+  replacement: 'origin.raiseFloor(origin.offset)'
   package: testing/incident
-  test: TestSecondSlowStartBeforeAConfirmationShortensNoTTL
+  test: TestJumpThatIsCorrectedDuringAnOutageRefusesATimeToLive
+- name: start_behind_the_stored_time_bounds_nothing
+  file: meta/clustertime/origins.go
+  text: 'stored != nil && isSlow(wall)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestStartBehindTheStoredTimeShortensNoTTL
+- name: step_back_needs_no_confirmation_by_the_leader
+  file: meta/clustertime/jumps.go
+  text: 'own = upper'
+  replacement: '_ = upper'
+  package: testing/incident
+  test: TestReturnOfTheNodesClocksEndsAJumpAlthoughTheLeadersStaysAhead
+- name: small_jump_is_no_drift
+  file: meta/clustertime/trusted_clock.go
+  text: 'distance.Abs() > maxFollowedStep'
+  replacement: 'distance.Abs() > time.Minute'
+  package: testing/incident
+  test: TestSmallJumpExpiresNoKeyEarly
+- name: confirmation_voids_earlier_witnesses
+  file: meta/clustertime/origins.go
+  text: 'trusted.ConfirmationCount < stored.ConfirmationCount || '
+  replacement: ''
+  package: testing/incident
+  test: TestNodeThatMissedAConfirmationRevivesNoJump
+- name: witness_follows_no_step
+  file: model/trusted_time.go
+  text: 'change.Abs() <= min((now-w.updatedAt)/100*MaxClockDriftPercent, MaxFollowedStep)'
+  replacement: 'true'
+  package: testing/incident
+  test: TestJumpOfAllClocksInARunningCluster
+- name: older_origin_wins
+  file: model/trusted_time.go
+  text: 'cmp.Compare(other.Origin, t.Origin)'
+  replacement: '0'
+  package: testing/incident
+  test: TestRunningNodeThatMissesTheFirstLeaderAfterAWrongStart
+- name: small_steps_are_followed_only_as_drift
+  file: meta/clustertime/trusted_clock.go
+  text: 'min(max(distance, -maxDrift), maxDrift)'
+  replacement: 'distance + 0*maxDrift'
+  package: testing/incident
+  test: TestSmallStepsBetweenCommitsAddUpToAJump
+- name: leader_is_its_own_witness
+  file: meta/leader.go
+  text: 'l.clock.AddOwnWitness(&service.timeWitness)'
+  replacement: ''
+  package: testing/incident
+  test: TestMemberThatKeptRunningIsAWitness
+- name: leader_waits_for_a_witness
+  file: meta/clustertime/origins.go
+  text: 'k.Now() < k.witnessDeadline'
+  replacement: 'false'
+  package: testing/incident
+  test: TestNewLeaderWaitsForTheRunningNode
+- name: three_different_clocks_are_no_origin
+  file: meta/clustertime/origins.go
+  text: 'return slices.Min(plausible), true'
+  replacement: 'return 0, false'
+  package: testing/incident
+  test: TestStartWithThreeDifferentClocksExpiresNoKeyEarly
+- name: witness_corrects_a_stopped_leader
+  file: meta/clustertime/origins.go
+  text: '> k.trusted.offset+maxFollowedStep'
+  replacement: '> k.trusted.offset+time.Hour'
+  package: testing/incident
+  test: TestLeaderWhoseMonotonicClockHasStoppedRaisesNoJump

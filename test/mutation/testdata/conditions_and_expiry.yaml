@@ -75,8 +75,8 @@
   file: meta/clustertime/clock.go
   text: '= lower, isConfirmed'
   replacement: '= upper, isConfirmed'
-  package: testing/incident
-  test: TestOneWallClockThatJumpsAheadDeletesNothing
+  package: meta/clustertime
+  test: TestFirstTimeIsTheEarlierOfTwoVotes
 - name: time_steps_to_lower_median
   file: meta/clustertime/clock.go
   text: 'case c.offset < lower:'
