@@ -53,6 +53,9 @@ type Machine struct {
 	transactions           transactionIndex
 	verdicts               verdictCache
 	hints                  rangeHints
+	// firstDecree is the result of getFirstDecreeAfterLoss within firstDecreeScope.
+	firstDecree      model.Decree
+	firstDecreeScope historyScope
 }
 
 // NewMachine returns the machine of partition.

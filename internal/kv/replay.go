@@ -63,6 +63,8 @@ type replayedKey struct {
 	// mergedNames holds the hashes for recordOrigin.
 	mergedNames []uint64
 	hasCounter  bool
+	// hasGuard is set if the lost transaction has left a collection.
+	hasGuard bool
 }
 
 // replayRun decides one model.Replay.
@@ -371,7 +373,7 @@ func (r *replayRun) checkChange(change *command.Change, isCounter bool) model.Re
 		return model.ReplayNotSuperseded
 	case isChanged && change.Effect == command.EffectAssignment && r.hasInheritedValue(key, change):
 		return model.ReplayInheritedValue
-	case isWholeKey && isChanged && (key.Exists || !change.IsRemoval()) && r.lacksLostExpiry(key):
+	case (isWholeKey || r.hasEmptiedKey(change)) && !key.isUnchanged && r.lacksLostExpiry(key):
 		return model.ReplayInheritedExpiry
 	case isWholeKey && isChanged:
 		key.isSkipped = true
@@ -398,6 +400,7 @@ func (r *replayRun) checkChange(change *command.Change, isCounter bool) model.Re
 func (r *replayRun) checkGuards() model.ReplayResult {
 	for _, guard := range r.Guards {
 		key := r.keysByName[string(guard.Key)]
+		key.hasGuard = true
 		incarnation := model.GetIncarnation(key.Type, key.Value)
 		isOlder := incarnation != 0 && incarnation <= r.Since
 		if guard.Incarnation != 0 && incarnation != guard.Incarnation || guard.Incarnation == 0 && isOlder && (r.IsCopy || !key.isUnchanged) {

@@ -38,8 +38,8 @@ func (r *replayRun) hasInheritedValue(key *replayedKey, change *command.Change) 
 	target := r.findTarget(key, change)
 	assignment := target.GetAssignments().Value
 	switch {
-	case !target.Exists:
-		return false
+	case !target.Exists: // Only a write that its condition has skipped sets that flag of an expiry.
+		return target.Inheritance.Expiry.HasFlag(model.AssignmentIsModified) && mayPrecede(target.Inheritance.Value, min(r.Since, r.Decree-1))
 	case r.mayLackInheritance(assignment) && mayBeComputed(key.Type, &target):
 		return true
 	default: // The entries that follow a damaged one have built on that.
@@ -80,6 +80,11 @@ func (r *replayRun) lacksLostExpiry(key *replayedKey) bool {
 	return !key.hasLaterExpiry && !r.hasLostExpiryPassed(key)
 }
 
+// hasEmptiedKey reports whether change removes an element, and the lost transaction has left neither the collection nor its expiry.
+func (r *replayRun) hasEmptiedKey(change *command.Change) bool {
+	return change.IsRemoval() && !r.keysByName[string(change.Words[1])].hasGuard && !r.IsCopy
+}
+
 // expiresBeforeLostExpiry reports whether key has been removed, or will be, while the lost transaction would have kept it.
 func (r *replayRun) expiresBeforeLostExpiry(key *replayedKey) bool {
 	if !key.Exists {
@@ -101,6 +106,8 @@ func (r *replayRun) checkExpiry(key *replayedKey) model.ReplayResult {
 		return model.ReplayInheritedExpiry
 	case key.isSkipped || !r.lacksLostExpiry(key):
 		return model.ReplayOverwritten
+	case assignment.HasFlag(model.AssignmentIsModified):
+		return model.ReplayInheritedExpiry
 	case !key.Exists || r.hasLostExpiryPassed(key) || assignment.HasFlag(model.AssignmentIsBound) && assignment.GetDecree() > r.Since:
 		return model.ReplayInheritedExpiry
 	default:

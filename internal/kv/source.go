@@ -42,14 +42,19 @@ type source struct {
 func (s *source) CheckKey(key []byte) error { return s.machine.log.CheckKey(key) }
 func (s *source) GetLossMark() uint64       { return s.machine.log.GetLossMark() }
 
+func (s *source) GetFirstDecreeAfterLoss() model.Decree { return s.machine.getFirstDecreeAfterLoss() }
+
 func (s *source) FindRecord(key []byte) transaction.Record {
 	version := s.findKeyVersion(key)
 	if version.Type != model.TypeString { // The elements of a collection have their own.
 		version.SharedPrefix = 0
 	}
+	// transaction.Key.ConfirmCondition stores a delete also for a key of which the tables have no record.
+	inherited := version.Inheritance.Expiry
+	hasRecord := !version.IsDecreeBound && (!inherited.HasFlag(model.AssignmentIsBound) || !inherited.HasFlag(model.AssignmentIsModified))
 	return transaction.Record{
 		Type: version.Type, Value: version.Value, ExpiresAt: version.ExpiresAt, Decree: version.Decree,
-		IsRemoved: !version.Exists && version.Decree != 0 && !version.IsDecreeBound, Inheritance: s.machine.getInheritance(&version),
+		IsRemoved: !version.Exists && version.Decree != 0 && hasRecord, Inheritance: s.machine.getInheritance(&version),
 		SharedPrefix: version.SharedPrefix,
 	}
 }
@@ -80,9 +85,9 @@ func (s *source) FindElement(collection transaction.Collection, name []byte) (va
 	return version.Value, version.Exists
 }
 
-func (s *source) FindElementAnnotations(collection transaction.Collection, name []byte) model.Annotations {
+func (s *source) FindElementAnnotations(collection transaction.Collection, name []byte) (model.Annotations, model.Decree) {
 	version := s.findElementVersion(collection, name)
-	return model.Annotations{Inheritance: model.Inheritance{Value: s.machine.getInheritance(&version).Value}, SharedPrefix: version.SharedPrefix}
+	return model.Annotations{Inheritance: model.Inheritance{Value: s.machine.getInheritance(&version).Value}, SharedPrefix: version.SharedPrefix}, version.Decree
 }
 
 func (s *source) findElementVersion(collection transaction.Collection, name []byte) (version table.Version) {

@@ -81,6 +81,9 @@ type Result struct {
 // Evaluate executes write against the end of the log, and fills the zero result. It changes no state: a final entry takes
 // effect if the caller appends a copy of it before the next call.
 func (m *Machine) Evaluate(write *Write, wait ExpiryWait, result *Result) Outcome {
+	if m.log.GetLossMark() != 0 {
+		m.getFirstDecreeAfterLoss() // The result must not exceed the decree of this write.
+	}
 	if write.operation.HasTransaction() {
 		return m.evaluateTransaction(write, wait, result)
 	}
@@ -158,10 +161,10 @@ func (m *Machine) decideWrite(write *Write, options *wire.Options, current *tabl
 	if write.operation == wire.OperationExpire && !current.Exists {
 		response.Verdict = wire.VerdictFails
 	}
-	if m.needsConfirmation(write.operation, options, current) {
-		write.Entry = model.Entry{Kind: model.EntrySet, Key: write.Entry.Key, Value: current.Value}
+	if inheritance, isNeeded := m.findConfirmation(write.operation, options, current, response.Verdict); isNeeded {
+		write.Entry = model.Entry{Kind: model.EntrySet, Key: write.Entry.Key, Value: current.Value, ExpiresAt: current.ExpiresAt}
 		result.StoredSize, result.AddedSize = len(current.Value), len(current.Value)
-		m.finishRewrite(&write.Entry, current)
+		finishRewrite(&write.Entry, current, inheritance)
 		return OutcomeConfirmation
 	}
 	if response.Verdict != wire.VerdictHolds {
@@ -177,7 +180,7 @@ func (m *Machine) decideWrite(write *Write, options *wire.Options, current *tabl
 		return OutcomeDelete
 	case write.operation == wire.OperationExpire:
 		entry.Value, entry.ExpiresAt, result.AddedSize = current.Value, expiresAt, result.AddedSize+len(current.Value)
-		m.finishRewrite(entry, current)
+		finishRewrite(entry, current, model.Inheritance{Value: m.getInheritance(current).Value})
 		return OutcomeRewrite
 	default:
 		if entry.ExpiresAt = expiresAt; options.ExpiryKind == wire.ExpiryKeep {
@@ -195,9 +198,17 @@ func (m *Machine) getInheritance(current *table.Version) model.Inheritance {
 	return current.GetAssignments()
 }
 
-// finishRewrite completes entry, which is a plain set of the value of current with another expiry.
-func (m *Machine) finishRewrite(entry *model.Entry, current *table.Version) {
-	if inheritance := (model.Inheritance{Value: m.getInheritance(current).Value}); current.Type.IsCollection() {
+// getFirstDecreeAfterLoss returns a decree from which on each write follows every approved loss.
+func (m *Machine) getFirstDecreeAfterLoss() model.Decree {
+	if scope := m.getHistoryScope(); scope != m.firstDecreeScope {
+		m.firstDecree, m.firstDecreeScope = m.log.GetNextDecree(), scope
+	}
+	return m.firstDecree
+}
+
+// finishRewrite completes entry, which is a plain set of the value of current.
+func finishRewrite(entry *model.Entry, current *table.Version, inheritance model.Inheritance) {
+	if current.Type.IsCollection() {
 		setHeaderExpiry(entry, current.Type, inheritance)
 	} else {
 		setAnnotations(entry, model.Annotations{Inheritance: inheritance, SharedPrefix: current.SharedPrefix})
@@ -212,8 +223,15 @@ func setAnnotations(entry *model.Entry, annotations model.Annotations) {
 	entry.Kind, entry.Key, entry.Value, entry.ExpiresAt = converted.Kind, converted.Key, converted.Value, converted.ExpiresAt
 }
 
-// needsConfirmation reports whether a PERSIST may find no expiry only because a write is lost, which a replay must not apply over it.
-func (m *Machine) needsConfirmation(operation wire.Operation, options *wire.Options, current *table.Version) bool {
-	return operation == wire.OperationExpire && options.Condition == wire.ConditionExpiring && options.ExpiryKind == wire.ExpiryNone &&
-		current.Exists && current.ExpiresAt == 0 && m.log.GetLossMark() != 0
+// findConfirmation reports whether a write that has not changed current is stored, and with which inheritance. Its condition may have failed
+// only because an earlier write is lost, which a replay must then not apply without a review.
+func (m *Machine) findConfirmation(operation wire.Operation, options *wire.Options, current *table.Version, verdict wire.Verdict) (model.Inheritance, bool) {
+	if verdict != wire.VerdictFails || !current.Exists || options.Condition == wire.ConditionUnchanged || m.log.GetLossMark() == 0 {
+		return model.Inheritance{}, false
+	}
+	inheritance := m.getInheritance(current)
+	if operation == wire.OperationExpire && options.Condition == wire.ConditionExpiring && options.ExpiryKind == wire.ExpiryNone { // A PERSIST is an assignment.
+		return model.Inheritance{Value: inheritance.Value}, true
+	}
+	return inheritance.Confirm(current.Decree, m.getFirstDecreeAfterLoss())
 }

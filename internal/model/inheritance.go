@@ -1,5 +1,7 @@
 package model
 
+import "cmp"
+
 //msgp:ignore Assignment Inheritance
 
 // Assignment identifies the write that has given a key or an element its value or its expiry. 0 stands for the write of the record
@@ -11,7 +13,7 @@ const (
 	assignmentIsEarlier Assignment = 1 << iota
 	// AssignmentIsBound is set if the decree is only an upper bound.
 	AssignmentIsBound
-	// AssignmentIsModified is set once a later write has computed another value from the assigned one.
+	// AssignmentIsModified is set once a later write has computed another value from the assigned one, or has been skipped because of it.
 	AssignmentIsModified
 	assignmentFlagCount = iota
 )
@@ -38,3 +40,14 @@ func (a Assignment) AddFlag(flag Assignment) Assignment {
 // Inheritance names the earlier writes on which a record builds: an increment keeps a value and an expiry from before it, and so
 // supersedes no lost write of either. It is zero before the partition's first approved loss, and needs AnnotationVersion.
 type Inheritance struct{ Value, Expiry Assignment }
+
+// Confirm returns what a record with i stores once a write has been skipped because of its state. It returns false if the record, which has
+// recordDecree, already keeps a replay from ignoring that write. Each write from firstDecree on follows every approved loss.
+func (i Inheritance) Confirm(recordDecree, firstDecree Decree) (confirmed Inheritance, isNeeded bool) {
+	mayPrecedeLoss := func(a Assignment) bool {
+		return a != 0 && (a.GetDecree() < firstDecree || a.HasFlag(AssignmentIsBound))
+	}
+	isConfirmed := recordDecree >= firstDecree && cmp.Or(i.Expiry, i.Value).HasFlag(AssignmentIsModified) // An element has no expiry.
+	return Inheritance{i.Value.AddFlag(AssignmentIsModified), i.Expiry.AddFlag(AssignmentIsModified)},
+		!isConfirmed && (mayPrecedeLoss(i.Value) || mayPrecedeLoss(i.Expiry))
+}

@@ -115,7 +115,7 @@ var replayReasons = [...]string{
 	ReplayFollowsEntry:    "an earlier replay has applied log entries, and the checkpoint does not show whether later lost writes undid them",
 	ReplayNotSuperseded:   "a lost write replaces or removes a key that has changed since, and that may still hold older content",
 	ReplayPartlyRepeated:  "an earlier replay from a checkpoint has applied only some of its keys",
-	ReplayInheritedValue:  "a later write, such as an increment or an append, may have built on the value from before the loss, which the lost write replaces",
+	ReplayInheritedValue:  "a later write, such as an increment, an append or one that its condition has skipped, may have built on the value from before the loss, which the lost write replaces",
 	ReplayInheritedExpiry: "later writes have kept the expiry from before the loss, which the lost write replaces",
 }
 

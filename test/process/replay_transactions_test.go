@@ -163,6 +163,14 @@ var replayCases = map[string]replayCase{
 		kept: []string{"ZADD @z 1 a"}, lost: []string{"ZADD @z 2 a"}, later: []string{"ZADD @z 1 a"}, query: "ZSCORE @z a",
 		fromLog: "changed_since => 1", fromCheckpoint: "undecidable => 1",
 	},
+	"skipped because of a lost removal": {
+		kept: []string{"ZADD @z 9 a 1 b; SET @s a"}, lost: []string{"ZREM @z a", "DEL @s"}, later: []string{"ZADD @z GT 5 a", "SETNX @s b"}, query: "ZSCORE @z a; GET @s",
+		fromLog: "undecidable undecidable => 9 a",
+	},
+	"skipped because of a lost member": {
+		kept: []string{"ZADD @z 1 b"}, lost: []string{"ZADD @z 1 a", "ZADD @new 1 a"}, later: []string{"ZADD @z XX 5 a", "ZADD @new XX 5 a"}, query: "ZCARD @z; EXISTS @new",
+		fromLog: "undecidable undecidable => 1 0",
+	},
 	"counter": {
 		kept: []string{"INCR @n"}, lost: []string{"a: INCR @n", "b: INCRBY @n 10"}, afterReplay: []string{"a: INCR @n"}, query: "GET @n",
 		fromLog: "applied applied => 12",
@@ -425,6 +433,20 @@ func TestWriteThatReadsAnExpiredKeyIsListed(t *testing.T) {
 	s.approveLoss()
 	s.expireKeys("k", "@a @b @l")
 	require.Equal(t, "undecidable undecidable undecidable ", s.runReplay()["k"])
+}
+
+func TestLostDeleteOfAKeyThatHasSinceExpiredIsListed(t *testing.T) {
+	t.Parallel()
+	s := newLossScript(t)
+	s.runTransaction("k", strings.ReplaceAll("SET @s old PXAT TIME; HSET @h a old; PEXPIREAT @h TIME", "TIME", fmt.Sprint(time.Now().Add(time.Hour).UnixMilli())))
+	s.killStaleCopy()
+	s.runTransaction("k", "DEL @s")
+	s.runTransaction("k", "DEL @h")
+	s.approveLoss()
+	s.runTransaction("k", "APPEND @s later; HSET @h b later")
+	s.expireKeys("k", "@s @h")
+	require.Equal(t, "undecidable undecidable ", s.runReplay()["k"])
+	require.Equal(t, 1, s.runCommand(new(any), "quarantine", "purge"))
 }
 
 func TestDryRunPredictsTheReplayOfANewCounter(t *testing.T) {

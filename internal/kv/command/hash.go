@@ -36,6 +36,8 @@ func runHashSetIfAbsent(c *call) {
 	_, isFound := c.findMember(key, c.arguments[1])
 	if c.appendBoolean(!isFound); !isFound {
 		c.putMember(key, c.arguments[1], c.arguments[2], false)
+	} else {
+		key.ConfirmElementCondition(c.encodeMember(c.arguments[1]))
 	}
 }
 

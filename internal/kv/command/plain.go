@@ -147,6 +147,8 @@ func (c *call) applyWrite(key *transaction.Key, options *wire.Options, value []b
 	case options.Condition != wire.ConditionNone && !options.Holds(exists(key), stored, key.GetExpiry(), expiresAt):
 		if options.Condition == wire.ConditionExpiring && options.ExpiryKind == wire.ExpiryNone {
 			key.SetExpiry(0) // After an approved loss, a PERSIST is stored even if it changes nothing.
+		} else if exists(key) {
+			key.ConfirmCondition()
 		}
 		return false
 	case c.spec.Operation == wire.OperationSet && options.ExpiryKind == wire.ExpiryKeep:

@@ -109,6 +109,8 @@ func newSortedAdd(defaults addOptions) func(*call) {
 				}
 			} else if !isSkipped {
 				key.ConfirmElement(c.encodeMember(pairs[1]))
+			} else if c.err == nil {
+				key.ConfirmElementCondition(c.encodeMember(pairs[1]))
 			}
 			if !isSkipped && !annotations.IsZero() {
 				key.SetElementAnnotations(c.encodeMember(pairs[1]), annotations)

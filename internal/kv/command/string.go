@@ -32,6 +32,12 @@ func runSetManyIfAbsent(c *call) {
 	}
 	if c.appendBoolean(isAbsent); isAbsent {
 		c.setPairs()
+		return
+	}
+	for _, name := range c.spec.IterateKeys(c.arguments) {
+		if key := c.transaction.OpenKey(name); exists(key) && c.err == nil {
+			key.ConfirmCondition()
+		}
 	}
 }
 

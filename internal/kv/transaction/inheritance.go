@@ -36,7 +36,7 @@ func (k *Key) GetElementAnnotations(name []byte) (annotations model.Annotations)
 	case k.findChange(name) >= 0:
 		annotations = k.changes[k.findChange(name)].annotations
 	case !k.isNew():
-		annotations = k.transaction.source.FindElementAnnotations(k.collection, name)
+		annotations, _ = k.transaction.source.FindElementAnnotations(k.collection, name)
 	case k.transaction.mayPrecedeReplay():
 		annotations.Inheritance.Value = model.NewAssignment(0, 0)
 	}
@@ -48,5 +48,40 @@ func (k *Key) GetElementAnnotations(name []byte) (annotations model.Annotations)
 func (k *Key) SetElementAnnotations(name []byte, annotations model.Annotations) {
 	if index := k.findChange(name); index >= 0 {
 		k.changes[index].annotations = annotations
+	}
+}
+
+// ConfirmCondition records that a write has been skipped because of the key's state. That may be so only because an earlier write is
+// lost, which a replay must then not apply without a review.
+func (k *Key) ConfirmCondition() {
+	if !k.transaction.mayPrecedeReplay() {
+		return
+	}
+	k.load()
+	inheritance, isNeeded := k.record.Inheritance.Confirm(k.record.Decree, k.transaction.source.GetFirstDecreeAfterLoss())
+	if isNeeded {
+		k.record.Inheritance, k.isChanged = inheritance, true
+	}
+}
+
+// ConfirmElementCondition is ConfirmCondition for the element name, which may be absent. The key is absent, or a collection.
+func (k *Key) ConfirmElementCondition(name []byte) {
+	t := k.transaction
+	switch {
+	case !t.mayPrecedeReplay():
+	case k.GetType() == model.TypeNone:
+		k.ConfirmCondition()
+	case k.openCollection() && k.findChange(name) < 0:
+		annotations, decree := t.source.FindElementAnnotations(k.collection, name)
+		inheritance, isNeeded := annotations.Inheritance.Confirm(decree, t.source.GetFirstDecreeAfterLoss())
+		if !isNeeded {
+			return
+		}
+		value, isFound := k.GetElement(name)
+		if annotations.Inheritance = inheritance; !isFound {
+			annotations.Inheritance.Expiry = inheritance.Value // table.Version.GetAssignments reads that of a delete.
+		}
+		k.addChange(name, value, !isFound)
+		k.SetElementAnnotations(name, annotations)
 	}
 }

@@ -59,8 +59,8 @@ func (m *Memory) FindElement(collection Collection, name []byte) (value []byte, 
 }
 
 // FindElementAnnotations implements Source. A Memory keeps none.
-func (*Memory) FindElementAnnotations(Collection, []byte) model.Annotations {
-	return model.Annotations{}
+func (*Memory) FindElementAnnotations(Collection, []byte) (model.Annotations, model.Decree) {
+	return model.Annotations{}, 0
 }
 
 // ListElements implements Source. It takes time in proportion to all records.
@@ -82,6 +82,9 @@ func (m *Memory) ListElements(collection Collection, selected Range) (elements [
 
 // GetLossMark implements Source.
 func (m *Memory) GetLossMark() uint64 { return m.LossMark }
+
+// GetFirstDecreeAfterLoss implements Source.
+func (m *Memory) GetFirstDecreeAfterLoss() model.Decree { return m.Decree + 1 }
 
 // IsComplete implements Source.
 func (m *Memory) IsComplete(collection Collection, checksum uint64) bool {

@@ -59,11 +59,13 @@ type Source interface {
 	CheckKey(key []byte) error
 	FindRecord(key []byte) Record
 	FindElement(collection Collection, name []byte) (value []byte, isFound bool)
-	// FindElementAnnotations returns what the next write of an element inherits, unless it assigns the value.
-	FindElementAnnotations(collection Collection, name []byte) model.Annotations
+	// FindElementAnnotations returns what the next write of an element inherits, unless it assigns the value, and the decree of its record.
+	FindElementAnnotations(collection Collection, name []byte) (model.Annotations, model.Decree)
 	ListElements(collection Collection, selected Range) []Element
 	// GetLossMark returns the present value of model.CollectionHeader.LossMark.
 	GetLossMark() uint64
+	// GetFirstDecreeAfterLoss returns a decree from which on each write follows every approved loss.
+	GetFirstDecreeAfterLoss() model.Decree
 	// IsComplete reports whether the records of collection match checksum, which is that of its header.
 	IsComplete(collection Collection, checksum uint64) bool
 	// ComputeExpiry returns the expiry after milliseconds, which are positive.
@@ -230,7 +232,7 @@ func (t *Transaction) VisitOperations(visit func(operation model.Operation, isUs
 			if !change.isDeleted {
 				visit(model.Operation{Key: t.takeArena(start), Value: change.Value, Type: model.TypeElement, Annotations: change.annotations}, false)
 			} else if !key.isNew() || t.mayPrecedeReplay() {
-				visit(model.Operation{Key: t.takeArena(start)}, false)
+				visit(model.Operation{Key: t.takeArena(start), Annotations: change.annotations}, false)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package replay
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -55,6 +56,21 @@ func TestOnlyAnAssignmentSupersedesALostWrite(t *testing.T) {
 		"expired collection":        {"RPUSH k a; PEXPIREAT k 2000", "PERSIST k", "RPUSH k b", "LLEN k", "undecidable => 0", ""},
 		"expiry of a refilled hash": {"HSET k a 1", "HSET k b x; HDEL k a", "PEXPIREAT k 9000", "HKEYS k; PEXPIRETIME k", "applied => b 9000", ""},
 		"expiry of an emptied set":  {"SADD k a c", "SREM k a; SADD k b", "SREM k c, PEXPIREAT k 9000", "SMEMBERS k; PEXPIRETIME k", "applied => b 9000", ""},
+		"deleted expiry, append":    {"SET k old PXAT 2000", "DEL k", "APPEND k x", "", "undecidable => -2", ""},
+		"deleted expiry, field":     {"HSET k a x; PEXPIREAT k 2000", "DEL k", "HSET k b x", "EXISTS k", "undecidable => 0", ""},
+		"expiry of a drained hash":  {"HSET k a x; PEXPIREAT k 5000", "HDEL k a", "HSET k b x", "HKEYS k; PEXPIRETIME k", "undecidable => a b 5000", ""},
+		"skipped higher score":      {"ZADD k 9 m 1 n", "ZREM k m", "ZADD k GT 5 m", "ZSCORE k m", "undecidable => 9", ""},
+		"skipped absent member":     {"ZADD k 1 n", "ZADD k 1 m", "ZADD k XX 5 m, ZINCRBY k 1 m", "ZSCORE k m", "undecidable => 1", ""},
+		"skipped update":            {"ZADD k 1 n", "ZADD k 1 m", "ZADD k XX 5 m", "ZCARD k", "undecidable => 1", ""},
+		"skipped absent key":        {"", "ZADD k 1 m", "ZADD k XX 5 m", "EXISTS k", "undecidable => 0", ""},
+		"skipped other member":      {"ZADD k 9 m 1 n", "ZREM k n", "ZADD k GT 5 m", "ZCARD k", "applied => 1", ""},
+		"skipped field":             {"HSET k f a g a", "HDEL k f", "HSETNX k f b", "HGET k f", "undecidable => a", ""},
+		"skipped string":            {"SET k old", "DEL k", "PEXPIREAT k 9000, SETNX k last", "", "undecidable => old 9000", ""},
+		"skipped strings":           {"SET k old", "DEL k", "MSETNX other x k last", "", "undecidable => old -1", ""},
+		"skipped after assignment":  {"SET k old", "DEL k", "SET k last, SETNX k x", "", "changed_since => last -1", ""},
+		"skipped expiry":            {"RPUSH k a; PEXPIREAT k 9000", "PEXPIREAT k 5000", "PEXPIREAT k 7000 GT", "PEXPIRETIME k", "undecidable => 9000", ""},
+		"skipped equal expiry":      {"RPUSH k a; PEXPIREAT k 9000", "RPUSH k b; PEXPIREAT k 5000 NX", "RPUSH k c; PEXPIREAT k 7000 NX", "LLEN k; PEXPIRETIME k", "applied => 3 9000", ""},
+		"expiry of an absent key":   {"", "SET k new", "PEXPIREAT k 9000, SET k x XX", "", "applied => new -1", ""},
 		"later expiry of a list":    {"RPUSH k a", "PEXPIREAT k 5000", "PEXPIREAT k 9000, RPUSH k b", "PEXPIRETIME k", "changed_since => 9000", ""},
 	} {
 		for index, expected := range []string{test.fromLog, test.fromLog, cmp.Or(test.fromCheckpoint, test.fromLog)} {
@@ -181,52 +197,104 @@ func TestWriteBeforeTheApprovalOfAContradictionMayBuildOnAnOlderValue(t *testing
 	require.Equal(t, "undecidable undecidable changed_since changed_since undecidable changed_since", p.replayItems(Options{}))
 }
 
-// The reference runs the lost writes, and then each later write that has had an effect.
+// drawCommand replaces each # of template by a digit.
+func drawCommand(t *rapid.T, template string) string {
+	return strings.Map(func(character rune) rune {
+		if character == '#' {
+			return rapid.Int32Range('5', '6').Draw(t, "digit")
+		}
+		return character
+	}, template) + rapid.SampledFrom([]string{"", ";"}).Draw(t, "end")
+}
+
+var conditionPattern = regexp.MustCompile(` (NX|XX|GT|LT|IFEQ \d)\b|NX\b`)
+
+// The reference runs the lost writes, and then each later write, except one whose reply has said that its key is absent. A conditional write
+// that has had its effect is an assignment there. The expiries may pass before the replay, and do so after it.
 func TestReplayWithoutAReviewLeavesTheStateOfAHistoryWithoutALoss(t *testing.T) {
 	expiries := []string{"PEXPIREAT k #000", "PERSIST k"}
+	conditionalExpiries := []string{"PEXPIREAT k #500 NX", "PEXPIREAT k #500 XX", "PEXPIREAT k #500 GT", "PEXPIREAT k #500 LT"}
 	types := []struct {
-		query                string
-		assignments, updates []string
+		query                            string
+		assignments, updates, conditions []string
 	}{
-		{stringQuery, []string{"SET k #", "SET k # PXAT #000", "DEL k"}, []string{"INCRBY k #", "APPEND k #", "SETRANGE k 1 #", "SET k # KEEPTTL", "GETEX k PXAT #000"}},
-		{"HGETALL k; PEXPIRETIME k", []string{"HSET k f# # kept 1", "HDEL k f#"}, []string{"HINCRBY k f# #"}},
-		{"ZRANGE k 0 -1 WITHSCORES; PEXPIRETIME k", []string{"ZADD k # m# 0 kept", "ZREM k m#"}, []string{"ZINCRBY k # m#", "ZADD k INCR # m#"}},
+		{
+			stringQuery, []string{"SET k #", "SET k # PXAT #000", "DEL k"},
+			[]string{"INCRBY k #", "APPEND k #", "SETRANGE k 1 #", "SET k # KEEPTTL", "GETEX k PXAT #000"},
+			[]string{"SET k 7# NX", "SET k 7# XX", "SET k 7# IFEQ #", "MSETNX k 7#"},
+		},
+		{"HGETALL k; PEXPIRETIME k", []string{"HSET k f# # kept 1", "HDEL k f#", "HDEL k f5 f6 kept"}, []string{"HINCRBY k f# #"}, []string{"HSETNX k f# #"}},
+		{
+			"ZRANGE k 0 -1 WITHSCORES; PEXPIRETIME k", []string{"ZADD k # m# 0 kept", "ZREM k m#"}, []string{"ZINCRBY k # m#", "ZADD k INCR # m#"},
+			[]string{"ZADD k GT # m#", "ZADD k LT # m#", "ZADD k NX # m#", "ZADD k XX 7.# m#"},
+		},
 	}
-	propertytest.Check(t, func(t *rapid.T) {
+	propertytest.CheckMultiple(t, 10, func(t *rapid.T) {
 		selected := rapid.SampledFrom(types).Draw(t, "type")
 		drawScript := func(templates ...[]string) (texts []string) {
 			for range rapid.IntRange(1, 3).Draw(t, "count") {
-				texts = append(texts, strings.Map(func(character rune) rune {
-					if character == '#' {
-						return rapid.Int32Range('5', '6').Draw(t, "digit")
-					}
-					return character
-				}, rapid.SampledFrom(rapid.SampledFrom(templates).Draw(t, "templates")).Draw(t, "template"))+rapid.SampledFrom([]string{"", ";"}).Draw(t, "end"))
+				texts = append(texts, drawCommand(t, rapid.SampledFrom(rapid.SampledFrom(templates).Draw(t, "templates")).Draw(t, "template")))
 			}
 			return texts
 		}
 		p, reference := newTestPartition(t), newTestPartition(t)
 		defer p.cluster.Close()
 		defer reference.cluster.Close()
-		kept, lost := strings.Join(drawScript(selected.assignments[:1]), ","), strings.Join(drawScript(selected.assignments, expiries), ",")
+		kept := strings.Join(append(drawScript(selected.assignments[:1]), drawCommand(t, rapid.SampledFrom(expiries).Draw(t, "kept expiry"))), ",")
+		lost := strings.Join(drawScript(selected.assignments, expiries), ",")
 		p.runScript(kept)
 		p.loseWrites(lost, rapid.Bool().Draw(t, "is checkpoint"))
 		reference.runScript(kept + "," + lost)
-		later, query := drawScript(selected.assignments, selected.updates, expiries), selected.query
+		later, query := drawScript(selected.assignments, selected.updates, selected.conditions, expiries, conditionalExpiries), selected.query
+		isExpiryUnknown := false
 		for _, text := range later {
-			previous := p.lastDecree
-			if p.runCommands(text); p.lastDecree != previous {
-				if reference.runCommands("EXISTS k") == "0" && strings.Contains(text, "000") && !strings.HasPrefix(text, "SET") {
-					query, _, _ = strings.Cut(query, ";") // The client has set an expiry only because the key's delete is lost.
-				}
+			before, previous := p.runCommands(selected.query), p.lastDecree
+			p.runCommands(text)
+			isAbsent := before == "-2" && p.lastDecree == previous
+			// The client has set an expiry only because the key's delete is lost.
+			isExpiryUnknown = isExpiryUnknown || reference.runCommands("EXISTS k") == "0" && (strings.HasPrefix(text, "PEXPIREAT") || strings.HasPrefix(text, "GETEX"))
+			if p.runCommands(selected.query) != before {
+				text = conditionPattern.ReplaceAllString(text, "")
+			}
+			if !isAbsent {
 				reference.runCommands(text)
 			}
 			if rapid.Bool().Draw(t, "is flushed") {
 				p.flushLog()
 			}
 		}
+		if isExpiryUnknown {
+			query, _, _ = strings.Cut(query, ";")
+		} else {
+			p.env.CommittedTime = rapid.SampledFrom([]model.ClusterTime{1000, 5200, 7000}).Draw(t, "replay time")
+			reference.env.CommittedTime = p.env.CommittedTime
+		}
 		if outcomes := p.replayItems(Options{}); !strings.Contains(outcomes, string(OutcomeUndecidable)) {
 			require.Equal(t, reference.runCommands(query), p.runCommands(query), "%q, lost %q, later %q: %s", kept, lost, later, outcomes)
 		}
 	})
+}
+
+func TestSkippedWriteIsStoredOnceForEachApproval(t *testing.T) {
+	const script = "SETNX s x, SETNX s x;, PEXPIREAT s 5000 XX, ZADD z GT 1 m, ZADD z XX 1 absent, ZADD absent XX 1 m, HSETNX h f x"
+	p := newTestPartition(t)
+	defer p.cluster.Close()
+	p.runScript("SET s old, ZADD z 5 m, HSET h f old")
+	countEntries := func() int {
+		count := len(p.entries)
+		p.runScript(script)
+		return len(p.entries) - count
+	}
+	require.Zero(t, countEntries())
+	p.loseWrites("SET other x", false)
+	p.version = model.AnnotationVersion - 1
+	require.Zero(t, countEntries())
+	p.version = model.AnnotationVersion
+	for range 2 {
+		require.Equal(t, 5, countEntries())
+		p.flushLog()
+		require.Zero(t, countEntries())
+		p.loseWrites("SET other x", false)
+	}
+	require.Equal(t, "old -1 m 5 0 old", p.runCommands("GET s; PEXPIRETIME s; ZRANGE z 0 -1 WITHSCORES; EXISTS absent; HGET h f"))
 }
