@@ -44,6 +44,8 @@ type QuarantineItem struct {
 	CheckpointDecree model.Decree `json:"checkpoint_decree,omitempty"`
 	// ErasedBelow is above the decree of each delete that merges have erased from the checkpoint, or 0 if that is unknown.
 	ErasedBelow model.Decree `json:"erased_below,omitempty"`
+	// IsUnreported is set while the node has found a loss of the partition that the metadata service has yet to store.
+	IsUnreported bool `json:"unreported,omitempty"`
 }
 
 // GetLastErasedDecree bounds the deletes of which the item's checkpoint has no record.

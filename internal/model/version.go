@@ -54,6 +54,7 @@ const (
 	// SourceBallotsVersion permits RestoreSource.Ballots, and with it Lineage.SourceBallots.
 	SourceBallotsVersion ClusterVersion = 5
 	// ReturnedWritesVersion permits Contradiction.IsCovered, and with it Record.ReturnedEnds and the metadata's event of a return.
+	// It also permits wire.QuarantineItem.IsUnreported.
 	ReturnedWritesVersion ClusterVersion = 5
 	// ReportedBlocksVersion permits the note in a stored approval that the history has the reports of all earlier blocks.
 	ReportedBlocksVersion ClusterVersion = 5

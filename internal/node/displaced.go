@@ -81,15 +81,24 @@ func (h replicaHost) expireDonationCache(partition model.PartitionID, cache *don
 
 func (h replicaHost) ReleaseQuarantine(lsn wal.LSN, truncation *model.Truncation, alarm string) bool {
 	state, name := &h.quarantine, quarantine.GetName(uint64(lsn), truncation)
-	if len(state.queue) > 0 {
+	if len(state.queue) > 0 || state.writing {
 		return false
 	}
-	var err error
-	h.driver.Go(func() { err = quarantine.Remove(h.options.FS, name) }, func() {
+	state.writing = true
+	purged := state.listPurged(map[string]bool{name: true})
+	var purgedErr, err error
+	h.driver.Go(func() {
+		// A full disk needs the space of the item more than a record that keeps it from returning.
+		purgedErr, err = quarantine.WritePurged(h.options.FS, purged), quarantine.Remove(h.options.FS, name)
+	}, func() {
+		if state.writing = false; purgedErr == nil {
+			state.purged = purged
+		}
 		h.alarms = slices.DeleteFunc(h.alarms, func(text string) bool { return text == alarm })
 		if err == nil {
 			h.releaseCheckpoint(name)
 		}
+		h.writeQuarantine()
 	})
 	return true
 }

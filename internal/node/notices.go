@@ -122,6 +122,18 @@ func (n *Node) isRecorded(found *model.Contradiction) bool {
 	return record != nil && record.HasContradiction(found)
 }
 
+// findUnreportedPartitions returns the partitions that a contradiction of this node has yet to stop.
+func (n *Node) findUnreportedPartitions() map[model.PartitionID]bool {
+	partitions := make(map[model.PartitionID]bool)
+	for _, known := range n.quarantine.notices.notices {
+		if found := known.Contradiction; found != nil && !found.IsCovered && !n.isRecorded(found) &&
+			n.env.Identity.Definition.HasVersion(model.ReturnedWritesVersion) {
+			partitions[found.Partition] = true
+		}
+	}
+	return partitions
+}
+
 // reportContradictions sends the metadata leader the contradictions among notices that no record has.
 func (n *Node) reportContradictions(notices ...*notice) {
 	var reported []model.Contradiction

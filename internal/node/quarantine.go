@@ -164,6 +164,10 @@ func (n *Node) listQuarantine(prefix string, done func(wire.TaskReply, error)) {
 			}
 		}
 	}, func() {
+		unreported := n.findUnreportedPartitions()
+		for index := range reply.Items {
+			reply.Items[index].IsUnreported = unreported[reply.Items[index].Partition]
+		}
 		done(reply, err)
 	})
 }

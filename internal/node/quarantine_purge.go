@@ -37,9 +37,7 @@ func (n *Node) purgeQuarantine(names []string, done func(wire.TaskReply, error))
 		}
 	}
 	isEnded := func(known *notice) bool { return known.Contradiction == nil && isEmptied[known.Partition] }
-	purged := slices.DeleteFunc(slices.Sorted(maps.Keys(state.logged)), func(name string) bool {
-		return !isSelected[name] && !state.isPurged(name)
-	})
+	purged := state.listPurged(isSelected)
 	queued, notices := slices.Clone(state.queue), slices.Clone(state.notices.notices)
 	var err error
 	n.driver.Go(func() {
@@ -84,6 +82,11 @@ func (n *Node) loadPurged() (err error) {
 		n.options.Logger.Warn("purged quarantine items may return", "error", err)
 	}
 	return nil
+}
+
+// listPurged returns the value of purged after the removal of the selected items.
+func (s *quarantineState) listPurged(isSelected map[string]bool) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.logged)), func(name string) bool { return !isSelected[name] && !s.isPurged(name) })
 }
 
 func (s *quarantineState) isPurged(name string) bool {

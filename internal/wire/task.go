@@ -97,6 +97,8 @@ type QuarantineItem struct {
 	CheckpointDecree model.Decree
 	// ErasedBelow is that of the checkpoint.
 	ErasedBelow model.Decree
+	// IsUnreported is set while the node has a contradiction of Partition that the record lacks. It needs model.ReturnedWritesVersion.
+	IsUnreported bool
 }
 
 // RecordDump is what one node knows of the metadata service's state.

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *QuarantineItem) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Name)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
@@ -51,6 +51,7 @@ func (z *QuarantineItem) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ErasedBelow")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsUnreported)
 	return
 }
 
@@ -151,6 +152,14 @@ func (z *QuarantineItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUnreported, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnreported")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -165,7 +174,7 @@ func (z *QuarantineItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *QuarantineItem) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.Partition.Msgsize() + msgp.Int64Size + z.FirstDecree.Msgsize() + z.LastDecree.Msgsize() + z.Committed.Msgsize() + msgp.IntSize + msgp.Int64Size + z.LastBallot.Msgsize() + z.CheckpointDecree.Msgsize() + z.ErasedBelow.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.Partition.Msgsize() + msgp.Int64Size + z.FirstDecree.Msgsize() + z.LastDecree.Msgsize() + z.Committed.Msgsize() + msgp.IntSize + msgp.Int64Size + z.LastBallot.Msgsize() + z.CheckpointDecree.Msgsize() + z.ErasedBelow.Msgsize() + msgp.BoolSize
 	return
 }
 

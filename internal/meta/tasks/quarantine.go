@@ -47,6 +47,7 @@ func (p *Poller) PollQuarantineList(request *api.Request, done func(api.Quaranti
 				Node: name, Name: item.Name, Partition: item.Partition, Time: report.ToTime(item.Time),
 				FirstDecree: item.FirstDecree, LastDecree: item.LastDecree, LastBallot: item.LastBallot, CheckpointDecree: item.CheckpointDecree,
 				Committed: item.Committed, EntryCount: item.EntryCount, TableBytes: item.TableBytes, ErasedBelow: item.ErasedBelow,
+				IsUnreported: item.IsUnreported,
 			})
 		}
 	}, func(silent []model.NodeID, err error) {

@@ -110,7 +110,10 @@ func listPartitionsInNeed(o operation, items []api.QuarantineItem) (partitions [
 		return nil, err
 	}
 	for _, id := range slices.Sorted(maps.Keys(itemsByPartition)) {
-		err := checkItemsRedundant(o, itemsByPartition[id], options)
+		err := errNeeded // The diagnosis may lack the loss of an unreported item.
+		if !slices.ContainsFunc(itemsByPartition[id], func(item api.QuarantineItem) bool { return item.IsUnreported }) {
+			err = checkItemsRedundant(o, itemsByPartition[id], options)
+		}
 		if errors.Is(err, errNeeded) || errors.Is(err, replay.ErrMissingReport) {
 			partitions = append(partitions, id)
 		} else if errors.Is(err, replay.ErrUnreportedLoss) {

@@ -61,6 +61,19 @@ func TestPurgeKeepsPartitionThatDiesDuringTheComparison(t *testing.T) {
 	require.Contains(t, result.stderr, "kept the items")
 }
 
+func TestPurgeKeepsItemWhoseLossIsNotStoredYet(t *testing.T) {
+	leader := startFakeLeader(t, map[string]any{
+		api.PathStatus: api.Status{ClusterVersion: model.MaxClusterVersion}, api.PathDiagnose: api.Diagnosis{},
+		api.PathPartitions:       api.PartitionList{Partitions: []api.Partition{{State: "healthy"}}},
+		api.PathHistory:          api.History{},
+		api.PathQuarantineList:   api.QuarantineList{Items: []api.QuarantineItem{{Node: "n0", IsUnreported: true}}},
+		api.PathQuarantineExport: api.QuarantinePage{},
+		api.PathQuarantinePurge:  api.TaskState{Done: true},
+	})
+	requireOutput(t, runCommandLine(t, "quarantine", "purge"), exitFailed)
+	require.Empty(t, leader.getRequests(api.PathQuarantinePurge))
+}
+
 func TestReplayAndPurgeAreRefusedWithoutTheReportOfAnApproval(t *testing.T) {
 	leader := startFakeLeader(t, map[string]any{
 		api.PathStatus: api.Status{ClusterVersion: model.MaxClusterVersion}, api.PathDiagnose: api.Diagnosis{},
