@@ -195,6 +195,10 @@ func (r *replayRun) hasExpiredInput(commands [][][]byte, replies []byte) bool {
 		hash += command.HashCumulativeReply(words, reply)
 		for _, change := range command.SplitChanges(words) {
 			isDependent = isDependent || change.Effect == command.EffectDependent
+			// The reply of SETRANGE does not show the bytes that it has kept.
+			if key := r.keysByName[string(change.Words[1])]; command.IsKeyword(words[0], "SETRANGE") && !key.Exists && !key.IsDecreeBound {
+				return true
+			}
 			if name := change.Words[1]; change.Effect == command.EffectExpiry && string(reply) == ":0\r\n" &&
 				!r.keysByName[string(name)].Exists && r.view.OpenKey(name).GetType() == model.TypeNone {
 				return true
@@ -384,6 +388,8 @@ func (r *replayRun) checkChange(change *command.Change, isCounter bool) model.Re
 		return model.ReplayNotSuperseded
 	case isChanged && change.Effect == command.EffectAssignment:
 		return model.ReplayOverwritten
+	case change.Effect == command.EffectAssignment && r.mayUndoUnrecordedWrite(key, change):
+		return model.ReplayUnrecordedWrite
 	case change.Effect != command.EffectIncrement:
 		return model.ReplayApplied
 	}
@@ -426,7 +432,7 @@ func (r *replayRun) checkGuards() model.ReplayResult {
 			}
 		}
 		for _, name := range guard.AbsentNames {
-			if element := r.findElement(key, name); element.Exists && element.Decree <= r.Since {
+			if r.mayHaveKeptElement(key, name) {
 				return model.ReplayRemovedElement
 			}
 		}

@@ -38,6 +38,8 @@ func (r *replayRun) hasInheritedValue(key *replayedKey, change *command.Change) 
 	target := r.findTarget(key, change)
 	assignment := target.GetAssignments().Value
 	switch {
+	case !target.Exists && target.Inheritance == model.EmptiedInheritance:
+		return !change.IsRemoval()
 	case !target.Exists: // Only a write that its condition has skipped sets that flag of an expiry.
 		return target.Inheritance.Expiry.HasFlag(model.AssignmentIsModified) && mayPrecede(target.Inheritance.Value, min(r.Since, r.Decree-1))
 	case r.mayLackInheritance(assignment) && mayBeComputed(key.Type, &target):
@@ -46,6 +48,32 @@ func (r *replayRun) hasInheritedValue(key *replayedKey, change *command.Change) 
 		return target.Inheritance.Value != 0 &&
 			(mayPrecede(assignment, min(r.Since, r.Decree-1)) || r.repeatsEarlierWrite(key, assignment.GetDecree(), r.Decree))
 	}
+}
+
+// mayHaveKeptElement reports whether the element name of key may have existed at the approval, and no later write has assigned it. No
+// write assigns the position of a list: a later record proves that to have been free only if the list has had nothing but pushes.
+func (r *replayRun) mayHaveKeptElement(key *replayedKey, name []byte) bool {
+	element := r.findElement(key, name)
+	switch {
+	case element.Decree <= r.Since:
+		return element.Exists
+	case key.Type == model.TypeList:
+		_, isReplayed := r.findOrigin(key.name, element.Decree)
+		return !isReplayed && (r.Branch != 0 || key.Inheritance.Value.HasFlag(model.AssignmentIsModified))
+	default:
+		return element.Exists && mayPrecede(element.Inheritance.Value, r.Since)
+	}
+}
+
+// mayUndoUnrecordedWrite reports whether the assignment change may undo a write that has changed nothing. Between a contradiction's loss and
+// its approval, such an addition or removal of an element has left no record.
+func (r *replayRun) mayUndoUnrecordedWrite(key *replayedKey, change *command.Change) bool {
+	if r.Branch == 0 {
+		return false
+	} else if r.findTarget(key, change).Exists {
+		return key.Type == model.TypeSortedSet || key.Type == model.TypeSet && (change.ElementName == nil || change.IsRemoval())
+	}
+	return change.ElementName != nil && !change.IsRemoval()
 }
 
 // mayLackInheritance reports whether assignment may be a later write that has not recorded what it has kept.
@@ -100,6 +128,9 @@ func (r *replayRun) hasLostExpiryPassed(key *replayedKey) bool {
 // checkExpiry is checkChange for the expiry of key. One that has passed never removes the later writes of a key.
 func (r *replayRun) checkExpiry(key *replayedKey) model.ReplayResult {
 	switch assignment := key.GetAssignments().Expiry; {
+	case r.Branch != 0 && key.Exists && key.ExpiresAt == 0 && key.lostExpiry != 0 && !key.isSkipped &&
+		(!key.hasLaterExpiry || r.mayLackInheritance(assignment)):
+		return model.ReplayUnrecordedWrite // A PERSIST may have changed nothing, and another write may have kept the absence of an expiry.
 	case key.isUnchanged && !key.hasLaterExpiry:
 		return model.ReplayApplied
 	case !key.isSkipped && r.mayLackInheritance(assignment) && r.expiresBeforeLostExpiry(key):

@@ -14,6 +14,7 @@ const (
 	// AssignmentIsBound is set if the decree is only an upper bound.
 	AssignmentIsBound
 	// AssignmentIsModified is set once a later write has computed another value from the assigned one, or has been skipped because of it.
+	// The value of a list has it once an item has been removed or replaced.
 	AssignmentIsModified
 	assignmentFlagCount = iota
 )
@@ -41,13 +42,18 @@ func (a Assignment) AddFlag(flag Assignment) Assignment {
 // supersedes no lost write of either. It is zero before the partition's first approved loss, and needs AnnotationVersion.
 type Inheritance struct{ Value, Expiry Assignment }
 
+// EmptiedInheritance is that of the delete of a collection that has no element left. It replaces no lost write of other elements.
+var EmptiedInheritance = Inheritance{Value: NewAssignment(0, AssignmentIsModified)}
+
 // Confirm returns what a record with i stores once a write has been skipped because of its state. It returns false if the record, which has
 // recordDecree, already keeps a replay from ignoring that write. Each write from firstDecree on follows every approved loss.
-func (i Inheritance) Confirm(recordDecree, firstDecree Decree) (confirmed Inheritance, isNeeded bool) {
+func (i Inheritance) Confirm(valueType ValueType, recordDecree, firstDecree Decree) (confirmed Inheritance, isNeeded bool) {
 	mayPrecedeLoss := func(a Assignment) bool {
 		return a != 0 && (a.GetDecree() < firstDecree || a.HasFlag(AssignmentIsBound))
 	}
 	isConfirmed := recordDecree >= firstDecree && cmp.Or(i.Expiry, i.Value).HasFlag(AssignmentIsModified) // An element has no expiry.
-	return Inheritance{i.Value.AddFlag(AssignmentIsModified), i.Expiry.AddFlag(AssignmentIsModified)},
-		!isConfirmed && (mayPrecedeLoss(i.Value) || mayPrecedeLoss(i.Expiry))
+	if confirmed = (Inheritance{i.Value, i.Expiry.AddFlag(AssignmentIsModified)}); !valueType.IsCollection() {
+		confirmed.Value = i.Value.AddFlag(AssignmentIsModified)
+	}
+	return confirmed, !isConfirmed && (mayPrecedeLoss(i.Value) || mayPrecedeLoss(i.Expiry))
 }

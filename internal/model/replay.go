@@ -94,6 +94,7 @@ const (
 	ReplayPartlyRepeated
 	ReplayInheritedValue
 	ReplayInheritedExpiry
+	ReplayUnrecordedWrite
 )
 
 var replayReasons = [...]string{
@@ -117,6 +118,7 @@ var replayReasons = [...]string{
 	ReplayPartlyRepeated:  "an earlier replay from a checkpoint has applied only some of its keys",
 	ReplayInheritedValue:  "a later write, such as an increment, an append or one that its condition has skipped, may have built on the value from before the loss, which the lost write replaces",
 	ReplayInheritedExpiry: "later writes have kept the expiry from before the loss, which the lost write replaces",
+	ReplayUnrecordedWrite: "it may undo a later write that changed nothing, of which there is no record before the approval of a contradiction",
 }
 
 // String returns the reason for the result. That of ReplayApplied is empty.

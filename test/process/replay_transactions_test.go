@@ -171,6 +171,9 @@ var replayCases = map[string]replayCase{
 		kept: []string{"ZADD @z 1 b"}, lost: []string{"ZADD @z 1 a", "ZADD @new 1 a"}, later: []string{"ZADD @z XX 5 a", "ZADD @new XX 5 a"}, query: "ZCARD @z; EXISTS @new",
 		fromLog: "undecidable undecidable => 1 0",
 	},
+	"item replaced twice": {
+		kept: []string{"RPUSH @l a b"}, lost: []string{"LSET @l -1 c"}, later: []string{"LSET @l -1 d"}, query: "LRANGE @l 0 -1", fromLog: "undecidable => [a d]",
+	},
 	"counter": {
 		kept: []string{"INCR @n"}, lost: []string{"a: INCR @n", "b: INCRBY @n 10"}, afterReplay: []string{"a: INCR @n"}, query: "GET @n",
 		fromLog: "applied applied => 12",

@@ -62,7 +62,7 @@ func (k *Key) SetLength(length int64) {
 	switch {
 	case !k.openCollection():
 	case length <= 0:
-		k.Delete()
+		k.deleteEmptyCollection()
 	case length != k.header.Length:
 		k.header.Length, k.isChanged = length, true
 	}
@@ -118,6 +118,9 @@ func (k *Key) DeleteElement(name []byte) { k.DeleteItem(name, nil) }
 // DeleteItem is DeleteElement for an item of a list, which has value.
 func (k *Key) DeleteItem(name, value []byte) {
 	if k.addChange(name, nil, true) {
+		if k.record.Type == model.TypeList { // Only a list without this flag has never used a position twice.
+			k.record.Inheritance.Value = k.record.Inheritance.Value.AddFlag(model.AssignmentIsModified)
+		}
 		k.header.Checksum -= model.HashElement(k.record.Type, name, value)
 	}
 }
@@ -127,7 +130,7 @@ func (k *Key) ConfirmElement(name []byte) {
 	switch {
 	case !k.transaction.mayPrecedeReplay():
 	case k.GetType() == model.TypeNone:
-		k.Delete()
+		k.deleteEmptyCollection()
 	default:
 		value, isFound := k.GetElement(name)
 		k.addChange(name, value, !isFound)

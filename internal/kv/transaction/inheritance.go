@@ -58,7 +58,7 @@ func (k *Key) ConfirmCondition() {
 		return
 	}
 	k.load()
-	inheritance, isNeeded := k.record.Inheritance.Confirm(k.record.Decree, k.transaction.source.GetFirstDecreeAfterLoss())
+	inheritance, isNeeded := k.record.Inheritance.Confirm(k.record.Type, k.record.Decree, k.transaction.source.GetFirstDecreeAfterLoss())
 	if isNeeded {
 		k.record.Inheritance, k.isChanged = inheritance, true
 	}
@@ -73,7 +73,7 @@ func (k *Key) ConfirmElementCondition(name []byte) {
 		k.ConfirmCondition()
 	case k.openCollection() && k.findChange(name) < 0:
 		annotations, decree := t.source.FindElementAnnotations(k.collection, name)
-		inheritance, isNeeded := annotations.Inheritance.Confirm(decree, t.source.GetFirstDecreeAfterLoss())
+		inheritance, isNeeded := annotations.Inheritance.Confirm(model.TypeElement, decree, t.source.GetFirstDecreeAfterLoss())
 		if !isNeeded {
 			return
 		}
@@ -83,5 +83,13 @@ func (k *Key) ConfirmElementCondition(name []byte) {
 		}
 		k.addChange(name, value, !isFound)
 		k.SetElementAnnotations(name, annotations)
+	}
+}
+
+// deleteEmptyCollection is Delete for a key that has no element left. That is no assignment, since lost writes may have added further ones.
+func (k *Key) deleteEmptyCollection() {
+	hasInheritance := k.GetInheritance() != model.Inheritance{} || k.transaction.mayPrecedeReplay() && k.GetType() != model.TypeNone
+	if k.Delete(); hasInheritance {
+		k.record.Inheritance = model.EmptiedInheritance
 	}
 }

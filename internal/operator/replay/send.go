@@ -155,8 +155,11 @@ func (r *lossReplay) sendWrite(ctx context.Context, write *candidate) (Outcome, 
 			return OutcomeUndecidable, err
 		}
 	}
-	if r.mayLackLaterWrites(write) && !r.DryRun && !write.isUncertain {
-		if result, err := r.sendAsTransaction(ctx, write); err != nil || result.Outcome == OutcomeApplied {
+	// An unchanged key does not suffice after a contradiction.
+	if r.HasTransactions && !write.isInferred && !write.isUncertain && (write.loss.LastBallot != 0 || !r.DryRun && r.mayLackLaterWrites(write)) {
+		result, err := r.sendAsTransaction(ctx, write)
+		if err != nil || result.Outcome == OutcomeApplied || result.Reason == model.ReplayUnrecordedWrite.String() {
+			write.reviewReason = result.Reason
 			return result.Outcome, err
 		}
 	}
@@ -184,12 +187,15 @@ func (r *lossReplay) sendWrite(ctx context.Context, write *candidate) (Outcome, 
 	return r.decideChangedKey(ctx, write)
 }
 
-// mayLackLaterWrites reports whether no item is from the last write set before the loss of write. A disk with a later write of the key
-// may then still return, and its replay must be able to tell this one from a client's write.
+// mayLackLaterWrites reports whether the loss of write, or a later one, has no item from its last write set. A disk with a later write of the
+// key may then still return, and its replay must be able to tell this one from a client's write.
 func (r *lossReplay) mayLackLaterWrites(write *candidate) bool {
-	writeSet := r.findApproval(write.loss).WriteSet
-	return r.HasTransactions && !write.isInferred &&
-		!slices.ContainsFunc(r.Items, func(item api.QuarantineItem) bool { return slices.Contains(writeSet, item.Node) })
+	first := slices.IndexFunc(r.Approvals, func(approval api.Event) bool { return approval.Loss == write.loss })
+	return slices.ContainsFunc(r.Approvals[first:], func(approval api.Event) bool {
+		return approval.Loss != nil && !slices.ContainsFunc(r.Items, func(item api.QuarantineItem) bool {
+			return slices.Contains(approval.WriteSet, item.Node) && (approval.Loss == write.loss || item.LastDecree >= approval.Loss.FirstDecree)
+		})
+	})
 }
 
 // sendAsTransaction has the primary decide a plain write from its records of earlier replays, and record this one. The result has no

@@ -49,7 +49,7 @@ func (r *lossReplay) mergeEqualCheckpoints(checkpoints []*lostCheckpoint) (merge
 // hasBetterSource reports whether logs, alone or with an intact older checkpoint, have the lost writes of c.
 func (r *lossReplay) hasBetterSource(checkpoints []*lostCheckpoint, c *lostCheckpoint) bool {
 	hasLog := slices.ContainsFunc(r.Items, func(item api.QuarantineItem) bool {
-		return item.LastBallot == c.LastBallot && item.CheckpointDecree <= c.loss.BestCopy.Decree && len(c.loss.DamagedDecrees) == 0 &&
+		return item.LastBallot == c.LastBallot && item.CheckpointDecree <= min(c.loss.BestCopy.Decree, c.loss.FirstDecree-1) && len(c.loss.DamagedDecrees) == 0 &&
 			item.FirstDecree <= c.loss.FirstDecree && c.CheckpointDecree <= min(item.LastDecree, item.Committed) &&
 			r.findLoss(func(loss *api.Loss) bool { return loss.CountDecrees(c.loss.FirstDecree-1) > 0 }) == nil
 	})

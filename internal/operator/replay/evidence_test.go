@@ -1,0 +1,86 @@
+package replay
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCollectionThatASecondLossHasEmptiedReplacesNoWriteOfTheFirst(t *testing.T) {
+	for second, expected := range map[string]string{
+		"HDEL k other":         "applied undecidable => a",
+		"HSET k b x, HDEL k b": "applied undecidable => a",
+		"HSET k b x, DEL k":    "applied applied => ",
+		"HDEL k other, DEL k":  "applied applied => ",
+	} {
+		p := newTestPartition(t)
+		p.loseWrites("HSET k a x", false)
+		p.loseWrites(second, true)
+		require.Equal(t, expected, p.replayItems(Options{})+" => "+p.runCommands("HKEYS k"), second)
+		p.cluster.Close()
+	}
+}
+
+func TestReplayOfAnEarlierApprovalBlocksNoWriteOfALaterOne(t *testing.T) {
+	p := newTestPartition(t)
+	defer p.cluster.Close()
+	p.runScript("SET deleted kept, SET assigned kept")
+	p.loseWrites("DEL deleted, SET assigned older", false)
+	p.loseWrites("SET deleted newest, SET assigned newest", false)
+	items := p.items
+	items[1].Node, p.approvals[1].WriteSet = "n1", []string{"n1"}
+	for index := range items {
+		p.items = items[index : index+1]
+		require.Equal(t, "applied applied", p.replayItems(Options{}))
+	}
+	require.Equal(t, "newest newest", p.runCommands("GET deleted; GET assigned"))
+}
+
+func TestCheckpointTakesNoRewrittenItemForAPush(t *testing.T) {
+	for _, test := range []struct{ lost, later, expected string }{
+		{"LSET k -1 x", "LSET k -1 y", "undecidable => a y"},
+		{"LSET k -1 x", "RPOP k", "undecidable => a"},
+		{"LSET k -1 x", "RPOP k, RPUSH k y", "undecidable => a y"},
+		{"LPOP k; LPUSH k x", "LTRIM k 1 -1", "undecidable => b"},
+		{"LINSERT k AFTER a x", "LINSERT k AFTER a x", "undecidable => a x b"},
+		{"RPUSH k x", "RPUSH k y", "applied => a b y x"},
+		{"RPUSH k x", "LPOP k", "applied => b x"},
+	} {
+		p := newTestPartition(t)
+		p.runScript("RPUSH k a b")
+		p.loseWrites(test.lost, true)
+		p.runScript(test.later)
+		require.Equal(t, test.expected, p.replayItems(Options{})+" => "+p.runCommands("LRANGE k 0 -1;"), "%+v", test)
+		p.cluster.Close()
+	}
+}
+
+// Each later write precedes the approval, so it has left no inheritance, and no record if it has changed nothing.
+func TestReplayOfAContradictionUndoesNoWriteWithoutARecord(t *testing.T) {
+	for _, test := range []struct{ kept, lost, later, expected string }{
+		{"SADD k a b", "SREM k a", "SADD k a", "undecidable"},
+		{"SADD k a", "DEL k", "SADD k a", "undecidable"},
+		{"SADD k a", "SADD k b", "SREM k b", "undecidable"},
+		{"HSET k a x", "HSET k b x", "HDEL k b", "undecidable"},
+		{"", "HSET k b x", "HDEL k b", "undecidable"},
+		{"ZADD k 1 a", "ZADD k 2 a", "ZADD k 1 a", "undecidable"},
+		{"SET k x", "PEXPIREAT k 5000", "PERSIST k", "undecidable"},
+		{"RPUSH k x", "PEXPIREAT k 5000", "PERSIST k", "undecidable"},
+		{"RPUSH k x", "PEXPIREAT k 5000", "RPUSH k y", "undecidable"},
+		{"HSET k a x b x", "HSET k a y; HDEL k b; RPUSH l x", "", "applied"},
+		{"SET k x", "DEL k", "", "applied"},
+		{"", "SET k x PXAT 5000", "", "applied"},
+	} {
+		for _, isFlushed := range []bool{false, true} {
+			p := newTestPartition(t)
+			p.runScript(test.kept)
+			loss := p.loseWrites(test.lost, isFlushed)
+			p.lossMark = 0
+			p.runScript(test.later)
+			p.lossMark, loss.LastBallot, loss.BestCopy.Decree = 1, lastBallot, p.lastDecree
+			require.Equal(t, test.expected, p.replayItems(Options{DryRun: true}), "%+v", test)
+			require.Equal(t, test.expected, p.replayItems(Options{}), "%+v", test)
+			p.cluster.Close()
+		}
+	}
+}

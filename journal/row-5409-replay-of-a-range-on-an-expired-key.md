@@ -1,0 +1,13 @@
+# Row 5409: a replay applied `SETRANGE` to a key that had expired
+
+**Found by** a comparison of replays with Valkey, from an independent test of incidents.
+
+**Symptom.** `SETRANGE` and the `PERSIST` of its key were lost, and the key expired. The replay created it with zero bytes before the range, and reported `applied`.
+
+**Cause.** The replay recognizes an expired input by a different reply, and that of `SETRANGE` was the same.
+
+**Fix.** `SETRANGE` of a key whose removal is stored is `undecidable`.
+
+**Test.** `TestOnlyAnAssignmentSupersedesALostWrite`.
+
+**Cost.** So is one that had created a deleted key again.
