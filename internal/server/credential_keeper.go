@@ -42,7 +42,7 @@ func newCredentialKeeper(process *Process) *credentialKeeper {
 func (k *credentialKeeper) maintainCredential(ctx context.Context) {
 	for sleep.ForDuration(ctx, credentials.ReloadInterval) == nil {
 		failure := ""
-		if err := errors.Join(k.reloadFiles(ctx), k.storeRevocations(), k.process.Credential.CheckOwnCertificate()); err != nil {
+		if err := errors.Join(k.reloadFiles(ctx), k.rereadRevocations(), k.storeRevocations(), k.process.Credential.CheckOwnCertificate()); err != nil {
 			failure = err.Error()
 		}
 		if k.process.Credential.SetFailure(failure) && failure != "" {
@@ -97,11 +97,27 @@ func (k *credentialKeeper) presentToMember(ctx context.Context, name string) boo
 	return true
 }
 
+// rereadRevocations ends the refusal of clients if the unreadable file has become readable, or an operator has deleted it.
+func (k *credentialKeeper) rereadRevocations() error {
+	lossErr := k.process.Credential.GetPolicy().CheckRevocations()
+	if lossErr == nil {
+		return nil
+	}
+	revocations, _, err := readRevocations(k.process.FS)
+	if err != nil {
+		return fmt.Errorf("%w; if none has any, delete the file %q in its data directory, and repeat each 'salvor revoke'", lossErr, revocationFile)
+	}
+	k.process.Credential.RestoreRevocations(revocations)
+	return nil
+}
+
+// storeRevocations keeps an unreadable file until the process has all revocations again.
 func (k *credentialKeeper) storeRevocations() error {
 	k.storeMutex.Lock()
 	defer k.storeMutex.Unlock()
-	current := k.process.Credential.GetPolicy().ListRevocations()
-	if slices.Equal(current, k.stored) {
+	policy := k.process.Credential.GetPolicy()
+	current := policy.ListRevocations()
+	if isComplete := policy.CheckRevocations() == nil; !isComplete || slices.Equal(current, k.stored) {
 		return nil
 	}
 	if err := writeRevocations(k.process.FS, current); err != nil {

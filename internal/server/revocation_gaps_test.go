@@ -102,3 +102,37 @@ func TestProcessesReauthenticateTheirConnections(t *testing.T) {
 		return !inbound.IsZero() && inbound.Before(limit) && !outbound.IsZero() && outbound.Before(limit)
 	}, startTimeout, 10*time.Millisecond)
 }
+
+func TestProcessWithUnreadableRevocationsEndsNoRefusalOfAnother(t *testing.T) {
+	cluster := credentialstest.NewCluster(t)
+	startKeeper := func(name string) (*credentialKeeper, *credentials.Credential) {
+		directory, credential := t.TempDir(), credentialstest.Load(t, cluster, name)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, revocationFile), make([]byte, 8192), 0o600))
+		fileSystem, err := vfs.NewOS(directory)
+		require.NoError(t, err)
+		return newCredentialKeeper(&Process{FS: fileSystem, Credential: credential, Logger: slog.New(slog.DiscardHandler)}), credential
+	}
+	nodeKeeper, node := startKeeper("n0")
+	memberKeeper, member := startKeeper("m0")
+	node.ApplyRelayedRevocations(member.Identity, nil)
+	require.ErrorIs(t, node.GetPolicy().CheckRevocations(), credentials.ErrLostRevocations)
+
+	// The member takes only the first revocation, which two nodes have sent.
+	all := []wire.Revocation{{Subject: "first", IssuedThrough: 1}, {Subject: "second", IssuedThrough: 1}}
+	member.ApplyRelayedRevocations(credentials.Identity{Role: credentials.RoleNode, Name: "n1"}, all)
+	member.ApplyRelayedRevocations(credentials.Identity{Role: credentials.RoleNode, Name: "n2"}, []wire.Revocation{all[0], {Subject: "third"}})
+	require.Len(t, member.GetPolicy().ListRevocations(), 1)
+	sent := make(chan []wire.Revocation, 2)
+	defer member.FollowRevocations(func(revocations []wire.Revocation) { sent <- revocations })()
+	require.Empty(t, sent, "a part would pass for all revocations")
+	require.NoError(t, memberKeeper.storeRevocations())
+	_, _, err := readRevocations(memberKeeper.process.FS)
+	require.Error(t, err, "a restart must refuse clients again")
+	member.ApplyRelayedRevocations(credentials.Identity{Role: credentials.RoleNode, Name: "n2"}, all)
+	require.Equal(t, all, <-sent)
+
+	require.ErrorIs(t, nodeKeeper.rereadRevocations(), credentials.ErrLostRevocations)
+	require.NoError(t, nodeKeeper.process.FS.Remove(revocationFile))
+	require.NoError(t, nodeKeeper.rereadRevocations())
+	require.NoError(t, node.GetPolicy().CheckRevocations())
+}

@@ -18,6 +18,8 @@ import (
 //   - The key of one node revokes nothing, and neither does that of one server at a client. The receiver needs the signature of an
 //     operator whom it accepts, or the same revocation from a second sender. Only nodes trust members without either.
 //   - A receiver never takes a revocation that its sender has applied after the receiver had revoked the author.
+//   - Only a list that is not empty replaces unreadable revocations, since a process stores none until it has one. A process that lacks
+//     its own therefore sends no list.
 
 // ErrLostRevocations refuses a client or an operator who may be revoked.
 var ErrLostRevocations = errors.New("the process cannot read its stored revocations, and waits for those of another process")
@@ -112,7 +114,7 @@ func (c *Credential) ApplyRelayedRevocations(sender Identity, relayed []wire.Rev
 		}
 		if len(unproven) > 0 {
 			c.unproven[sender.Name] = unproven
-		} else if next.lacksRevocations {
+		} else if next.lacksRevocations && len(relayed) > 0 {
 			next.lacksRevocations, hasChanged = false, true
 		}
 		return hasChanged
@@ -163,6 +165,15 @@ func (c *Credential) ApplyUnprovenRevocations() {
 func (c *Credential) NoteLostRevocations() {
 	c.updatePolicy(func(next *Policy) bool {
 		next.lacksRevocations = true
+		return true
+	})
+}
+
+// RestoreRevocations ends NoteLostRevocations with the content of a file that is readable again.
+func (c *Credential) RestoreRevocations(revocations []wire.Revocation) {
+	c.AddRevocations(revocations...)
+	c.updatePolicy(func(next *Policy) bool {
+		next.lacksRevocations = false
 		return true
 	})
 }

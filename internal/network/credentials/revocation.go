@@ -56,14 +56,16 @@ func (p *Policy) addRevocation(revocation wire.Revocation) bool {
 }
 
 // FollowRevocations calls send with all revocations: before it returns if there is any, and on another goroutine after each change.
+// It does not while the process lacks its stored ones.
 func (c *Credential) FollowRevocations(send func([]wire.Revocation)) (stop func()) {
 	stop = c.addObserver(&policyObserver{notify: func(previous, current *Policy) {
-		if previous != nil && !maps.Equal(previous.revocations, current.revocations) {
+		if previous != nil && !current.lacksRevocations && len(current.applied) > 0 &&
+			(previous.lacksRevocations || !maps.Equal(previous.revocations, current.revocations)) {
 			go send(current.ListRevocations())
 		}
 	}})
-	if current := c.GetPolicy().ListRevocations(); len(current) > 0 {
-		send(current)
+	if current := c.GetPolicy(); len(current.applied) > 0 && !current.lacksRevocations {
+		send(current.ListRevocations())
 	}
 	return stop
 }

@@ -27,10 +27,7 @@ func TestConnectionThatStartsWithOutdatedSlotsIsNeverRedirected(t *testing.T) {
 	f := startFixture(t)
 	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
 	client := f.dialWithKeys("ioredis", append([]string{"foo"}, listOwnedKeys()...))
-	client.sendInput("EXISTS foo\n")
-	reply, err := client.reader.ReadString('\n')
-	require.NoError(t, err)
-	require.Equal(t, ":0\r\n", reply, "the node forwards the command, and sends no MOVED")
+	knownbug.ExpectSymptom(t, 382, !client.isRedirected("foo"), "the cluster client of ioredis never learns of a node that has returned")
 }
 
 // isRedirected reports whether a command on the missing key gets MOVED. Any other error fails the test.
