@@ -11,5 +11,6 @@ Found by an independent test with redis-py. go-redis 9.24 has the same behaviour
 **Tests.** `TestTransactionAfterARefusedWatchThatTheClientHasRead` and `TestRefusedWatchDiscardsTheTransactionThatWasSentWithIt`. The test's script passes.
 
 **Open.** A library that sends no name still gets `EXECABORT`, since the node cannot tell whether it has read the refusal. `TestTransactionAfterARefusedWatchOfAnUnnamedLibrary` is the expected failure.
+Closing the connection instead was rejected by reading: a library that resends unanswered commands would run the transaction on a new connection, without its `WATCH`.
 
 **Cost.** With those libraries, an application that ignores the error of its `WATCH` runs its transaction unwatched, as in Valkey.

@@ -20,3 +20,4 @@ And the fast first part had grown the receive buffer to many megabytes.
 
 **Cost.** One pipeline of 100 kB values ran at 2,021, 1,651 and 1,618 `SET`s a second, against 2,151, 1,858 and 1,600 before, in alternating runs on a busy machine. A more distant client keeps its growing buffer, and can still meet the refusal.
 So can any pipeline with over 32 MiB to run that stalls for 0.4 s, as [row 169](row-169-half-closed-pipeline-write.md) shows to be unavoidable.
+`TestStalledPipelineOfAConnectedClientWithoutMemoryToReadAhead` is the expected failure.

@@ -22,3 +22,7 @@
 A repeated key is the lesser error, so the row stays open.
 
 **Test.** `TestScanOfAClusterClientHasOnlyTheKeysOfTheNode`, as an expected failure.
+
+**The evidence of the slots does not help.** A node [takes a connection](slots-lead-to-primaries.md) for a cluster client's after 10 to 100 keys in its own slots. A scan usually starts on a connection without
+any. And even a certain identification, such as the handshake of ioredis, leaves case 2: it tells the library, and not whether the application scans one node or all. Where that evidence errs ([row 241](row-241-standalone-ioredis-gets-moved.md)),
+a standalone client would silently miss keys.

@@ -9,4 +9,4 @@ sent enough keys, it sends another node's key first, and gets no `MOVED`. Each f
 No fix has been tried. A node cannot tell which connection replaces a redirected one, and a weaker proof would give more standalone clients errors
 ([row 241](row-241-standalone-ioredis-gets-moved.md)).
 
-**Test.** `TestConnectionThatStartsWithOutdatedSlotsIsNeverRedirected`.
+**Test.** `TestConnectionThatStartsWithOutdatedSlotsIsNeverRedirected`, as an expected failure.

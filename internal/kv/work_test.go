@@ -115,3 +115,16 @@ func (p *testPartition) appendTransaction(lines string) {
 	entry.Key, entry.Value, entry.Decree = bytes.Clone(entry.Key), bytes.Clone(entry.Value), p.GetNextDecree()
 	p.entries = append(p.entries, entry)
 }
+
+func TestManyPopsFromTheEndOfAStoredSortedSet(t *testing.T) {
+	p := newTestPartition(t)
+	p.runTransaction("ZADD zset"+formatNumbers(" %[1]d m%[1]d", 0, 6000), nil)
+	p.flushLog()
+	p.runTransaction(strings.Repeat("ZPOPMAX zset\n", 50)+"ZRANGE zset -2 -1\nZADD zset 7000 late\nZPOPMAX zset\nZRANGEBYSCORE zset 5940 +inf", func() {})
+	write, result := newTransactionWrite(strings.Repeat("ZPOPMAX zset\n", 5000)), Result{}
+	for p.machine.Evaluate(write, ExpiryWait{}, &result) == OutcomeNeedsTables {
+		p.cluster.RunCall(func(finish func()) { p.machine.LoadStoredValue(write, loadCallback(func(error) { finish() })) })
+	}
+	require.Empty(t, result.Response.Detail)
+	require.Regexp(t, `(?s)m950\r\n[^m]*$`, write.Entry.Previous[max(0, len(write.Entry.Previous)-40):])
+}

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -29,7 +30,18 @@ func TestNumbersHaveTheSyntaxOfValkey(t *testing.T) {
 }
 
 func TestManyPopsFromTheEndOfASortedSet(t *testing.T) {
+	var members strings.Builder
+	for index := range 2400 {
+		fmt.Fprintf(&members, " %[1]d m%[1]d", index)
+	}
 	s := newStore(t)
-	s.fillCollections(2400)
-	knownbug.ExpectSymptom(t, 4507, s.tryCommands(slices.Repeat([]string{"ZPOPMAX zset"}, 2400)...) != nil, "each pop counts the deletes of the earlier ones")
+	require.NoError(t, s.tryCommands(slices.Concat(
+		[]string{"ZADD zset" + members.String()}, slices.Repeat([]string{"ZPOPMAX zset"}, 2398), []string{"ZADD zset 9000 late", "ZPOPMAX zset"})...))
+	require.Equal(t, []string{"m0", "m1"}, s.runCommand("ZRANGE zset 0 -1"))
+}
+
+func TestManySamplesOfASet(t *testing.T) {
+	s := newStore(t)
+	s.fillCollections(100)
+	knownbug.ExpectSymptom(t, 4507, s.tryCommands(slices.Repeat([]string{"SRANDMEMBER set"}, 4800)...) != nil, "each sample reads 32 members")
 }

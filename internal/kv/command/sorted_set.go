@@ -156,6 +156,8 @@ func newSortedPop(order direction) func(*call) {
 		if c.deleteEntries(key, entries); order == ascending && len(entries) > 0 {
 			score, _ := splitScoreEntry(entries[len(entries)-1])
 			key.SetHead(int64(binary.BigEndian.Uint64(score)))
+		} else if len(entries) > 0 {
+			key.SetEnd(entries[len(entries)-1].Name)
 		}
 	}
 }

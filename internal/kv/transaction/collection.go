@@ -83,6 +83,13 @@ func (k *Key) SetHead(head int64) {
 	}
 }
 
+// SetEnd states that no element has name or a higher one. The later ranges of the run then pass none of the deletes from there on.
+func (k *Key) SetEnd(name []byte) {
+	if k.openCollection() {
+		k.end = k.transaction.copyBytes(name)
+	}
+}
+
 func (k *Key) findChange(name []byte) int {
 	return k.byName.findName(name, len(k.changes), func(index int) []byte { return k.changes[index].Name })
 }
@@ -145,6 +152,9 @@ func (k *Key) addChange(name, value []byte, isDeleted bool) bool {
 	if !k.openCollection() {
 		return false
 	}
+	if !isDeleted && string(name) >= string(k.end) {
+		k.end = nil
+	}
 	if index := k.findChange(name); index >= 0 {
 		k.changes[index].Value, k.changes[index].isDeleted, k.changes[index].annotations = t.copyBytes(value), isDeleted, model.Annotations{}
 	} else if t.changedKeySize += len(k.collection.Prefix) + len(name); t.changedKeySize > model.MaxTransactionEntrySize {
@@ -158,6 +168,9 @@ func (k *Key) addChange(name, value []byte, isDeleted bool) bool {
 
 // ListElements returns the selected elements in the order of their names. The caller may change the slice, but not the bytes.
 func (k *Key) ListElements(selected Range) []Element {
+	if k.end != nil && (selected.End == nil || string(k.end) < string(selected.End)) {
+		selected.End = k.end
+	}
 	if !k.openCollection() || selected.End != nil && string(selected.Start) >= string(selected.End) {
 		return nil
 	}

@@ -25,6 +25,8 @@ type Key struct {
 	byName  nameIndex
 	// sortedChanges maps the names of the first changes to their indexes. Each range extends it.
 	sortedChanges btree.Map[string, int]
+	// end is above the name of each element, or nil.
+	end []byte
 }
 
 func (k *Key) load() {
@@ -52,6 +54,7 @@ func (k *Key) replaceRecord(record Record) {
 	k.record, k.isLoaded, k.isChanged = record, true, true
 	k.header, k.changes, k.byName = model.CollectionHeader{}, k.changes[:0], nameIndex{}
 	k.sortedChanges.Clear()
+	k.end = nil
 }
 
 // GetType returns model.TypeNone for an absent key.

@@ -19,6 +19,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -70,6 +71,25 @@ func TestHalfCloseWithoutMemoryToReadAhead(t *testing.T) {
 	limits := defaultLimits
 	limits.readAheadBytes = 0
 	require.False(t, runHiddenClose(t, limits, maxPipelineLength, false), "a write starts over 0.5 s after its client's half-close")
+}
+
+// The client stays connected, and its packets are those of TestHalfCloseWithoutMemoryToReadAhead.
+func TestStalledPipelineOfAConnectedClientWithoutMemoryToReadAhead(t *testing.T) {
+	limits := defaultLimits
+	limits.readAheadBytes = 0
+	f := startWithoutTimeout(t, limits)
+	f.cluster.SetRoute(2, wire.RouteReconfiguring, 2)
+	f.cluster.SetRoute(3, wire.RouteReconfiguring, 0)
+	client := f.dialServer()
+	client.sendInput("SET %s value\n", f.cluster.FindKey(2))
+	client.fillSocket(fmt.Sprintf("GET %s\n", f.cluster.FindKey(3)))
+	f.waitForLateAge()
+	f.cluster.SetRoute(2, wire.RouteWritable, 2)
+	require.NoError(t, client.socket.SetReadDeadline(time.Now().Add(routertest.Timeout)))
+	reply, err := client.reader.ReadString('\n')
+	require.NoError(t, err)
+	require.Regexp(t, `^(\+OK|-TRYAGAIN)`, reply)
+	knownbug.ExpectSymptom(t, 3502, reply[0] == '-', "a write of a connected client is refused")
 }
 
 func TestFullCloseAbandonsWritesWithoutMemoryToReadAhead(t *testing.T) {
