@@ -22,12 +22,14 @@ import (
 //	recordCopy    0                   the lost decree of the last counter that was copied from a checkpoint
 //	recordEntry   0                   the lowest lost decree that has been replayed from a log entry since the approval
 //	recordMerge   0                   the lowest lost decree that has been resent, or replayed after a later write of the key
+//	recordLosses  0                   the lowest and the highest Replay.LossEnd that have been replayed since the approval
 const (
 	recordLost   = 'l'
 	recordOrigin = 'o'
 	recordCopy   = 'c'
 	recordEntry  = 'e'
 	recordMerge  = 'm'
+	recordLosses = 'a'
 )
 
 // replayRecords holds the records that a run adds to its entry, each table key once.
@@ -347,6 +349,8 @@ func (r *replayRun) selectCommands() (commands [][][]byte, result model.ReplayRe
 	switch {
 	case isChanged && r.Mode == model.ReplayExact:
 		return nil, model.ReplayWithheld
+	case slices.ContainsFunc(r.keys, r.conflictsWithOtherLoss):
+		return nil, model.ReplayOtherLoss
 	case isChanged && isDependent:
 		return nil, model.ReplayChangedInput
 	case r.HasGap && isDependent:
@@ -466,6 +470,10 @@ func (r *replayRun) addRecords(scopeKey []byte, result model.ReplayResult) {
 		addRecord(key, recordLost, r.Decree, uint64(r.resendDecree), gapFlag)
 		if !key.isUnchanged && model.GetIncarnation(key.Type, key.Value) != 0 {
 			addRecord(key, recordMerge, 0, slices.Min(append(decodeNumbers(r.findRecord(key.name, recordMerge, 0).Value), uint64(r.Decree))))
+		}
+		if r.LossEnd != 0 {
+			lowest, highest := r.findReplayedLosses(key)
+			addRecord(key, recordLosses, 0, uint64(lowest), uint64(highest))
 		}
 		origin := []uint64{uint64(r.Decree), 0}
 		if result == model.ReplayResent {

@@ -76,6 +76,26 @@ func (r *replayRun) mayUndoUnrecordedWrite(key *replayedKey, change *command.Cha
 	return change.ElementName != nil && !change.IsRemoval()
 }
 
+// findReplayedLosses returns the range of LossEnd and of those of the replays that have written key since the approval.
+func (r *replayRun) findReplayedLosses(key *replayedKey) (lowest, highest model.Decree) {
+	if r.LossEnd == 0 {
+		return 0, 0
+	}
+	record := r.findRecord(key.name, recordLosses, 0)
+	// A record that this entry adds has no decree yet.
+	if ends := decodeNumbers(record.Value); len(ends) >= 2 && (record.Decree > r.Since || record.Decree == 0) {
+		return min(model.Decree(ends[0]), r.LossEnd), max(model.Decree(ends[1]), r.LossEnd)
+	}
+	return r.LossEnd, r.LossEnd
+}
+
+// conflictsWithOtherLoss reports whether the replay would follow that of a later approval, or replace the effect of an earlier one's by a
+// result that lacks it. The items of the other approval may have been purged, so only the partition can tell.
+func (r *replayRun) conflictsWithOtherLoss(key *replayedKey) bool {
+	lowest, highest := r.findReplayedLosses(key)
+	return highest > r.LossEnd || lowest < r.LossEnd && r.HasKeptState
+}
+
 // mayLackInheritance reports whether assignment may be a later write that has not recorded what it has kept.
 func (r *replayRun) mayLackInheritance(assignment model.Assignment) bool {
 	return r.Since < assignment.GetDecree() && assignment.GetDecree() <= r.ContinuedThrough

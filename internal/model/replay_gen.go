@@ -83,8 +83,8 @@ func (z LaterWrites) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Replay) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint64(o, uint64(z.Decree))
 	o = msgp.AppendUint64(o, uint64(z.Branch))
 	o = msgp.AppendUint64(o, uint64(z.Since))
@@ -115,6 +115,8 @@ func (z *Replay) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.ResultHash)
 	o = msgp.AppendBool(o, z.NeedsEvidence)
 	o = msgp.AppendUint64(o, uint64(z.ContinuedThrough))
+	o = msgp.AppendUint64(o, uint64(z.LossEnd))
+	o = msgp.AppendBool(o, z.HasKeptState)
 	return
 }
 
@@ -328,6 +330,26 @@ func (z *Replay) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0012 uint64
+			zb0012, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LossEnd")
+				return
+			}
+			z.LossEnd = Decree(zb0012)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasKeptState, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasKeptState")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -342,7 +364,7 @@ func (z *Replay) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Replay) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.CounterIndexes) * (msgp.IntSize)) + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.CounterIndexes) * (msgp.IntSize)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Guards {
 		s += z.Guards[za0002].Msgsize()
 	}
@@ -350,7 +372,7 @@ func (z *Replay) Msgsize() (s int) {
 	for za0003 := range z.Following {
 		s += 1 + msgp.BytesPrefixSize + len(z.Following[za0003].Key) + msgp.BytesPrefixSize + len(z.Following[za0003].Transaction)
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

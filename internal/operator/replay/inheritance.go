@@ -22,6 +22,11 @@ func (c *candidate) skipsWrite(assignedBelow model.Decree, older *candidate) boo
 	return assignedBelow != 0 && older.loss != c.loss && assignedBelow <= older.order.Decree && older.order.Decree < c.order.Decree
 }
 
+// precedesLoss reports whether what c has kept from below the decree assignedBelow, which may be 0, is older than the writes of its loss.
+func (c *candidate) precedesLoss(assignedBelow model.Decree) bool {
+	return assignedBelow != 0 && assignedBelow <= c.loss.FirstDecree
+}
+
 // mayReviveString reports whether t has kept the expiry of the string key, and older may leave one. If that has passed, the commands of t
 // would create the key without any.
 func (t *lostTransaction) mayReviveString(key api.Text, older *lostTransaction) bool {

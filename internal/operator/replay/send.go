@@ -147,6 +147,9 @@ func (r *lossReplay) sendWrite(ctx context.Context, write *candidate) (Outcome, 
 		if !write.isInferred && slices.ContainsFunc(write.versions, func(older *candidate) bool { return write.skipsWrite(write.ExpiryBelow, older) }) {
 			return OutcomeUndecidable, nil
 		}
+		if isPresent, err := r.isPresent(ctx, write); err != nil || isPresent && !write.isInferred { // A replay with fewer items has applied it.
+			return OutcomeUndecidable, err
+		}
 	}
 	if skipped := r.findSkippedWrite(write); skipped != nil {
 		write.isUncertain = true
@@ -187,13 +190,13 @@ func (r *lossReplay) sendWrite(ctx context.Context, write *candidate) (Outcome, 
 	return r.decideChangedKey(ctx, write)
 }
 
-// mayLackLaterWrites reports whether the loss of write, or a later one, has no item from its last write set. A disk with a later write of the
+// mayLackLaterWrites reports whether the loss of write, or another one, has no item from its last write set. A disk with a further write of the
 // key may then still return, and its replay must be able to tell this one from a client's write.
 func (r *lossReplay) mayLackLaterWrites(write *candidate) bool {
-	first := slices.IndexFunc(r.Approvals, func(approval api.Event) bool { return approval.Loss == write.loss })
-	return slices.ContainsFunc(r.Approvals[first:], func(approval api.Event) bool {
-		return approval.Loss != nil && !slices.ContainsFunc(r.Items, func(item api.QuarantineItem) bool {
-			return slices.Contains(approval.WriteSet, item.Node) && (approval.Loss == write.loss || item.LastDecree >= approval.Loss.FirstDecree)
+	return slices.ContainsFunc(r.Approvals, func(approval api.Event) bool {
+		loss := approval.Loss
+		return loss != nil && loss.LastDecree != 0 && !slices.ContainsFunc(r.Items, func(item api.QuarantineItem) bool {
+			return slices.Contains(approval.WriteSet, item.Node) && (loss == write.loss || loss.FirstDecree <= item.LastDecree && item.LastDecree <= loss.LastDecree)
 		})
 	})
 }

@@ -64,6 +64,9 @@ func (r *lossReplay) newTransaction(write candidate) *lostTransaction {
 	if write.loss.LastBallot != 0 {
 		replay.ContinuedThrough = write.loss.BestCopy.Decree
 	}
+	if r.findLoss(func(loss *api.Loss) bool { return loss != write.loss && loss.LastDecree != 0 }) != nil {
+		replay.LossEnd = write.loss.LastDecree
+	}
 	t := &lostTransaction{candidate: write, request: model.Transaction{Protocol: 2, Replay: replay}}
 	switch {
 	case write.Operation == api.OperationDamaged:
@@ -179,7 +182,14 @@ func addExpiries(transactions []*lostTransaction) {
 	laterWrites := map[string]laterWrite{}
 	for _, t := range slices.Backward(transactions) {
 		for _, result := range t.results {
+			if t.Transaction != nil && result.Operation == api.OperationDelete && result.ValueBelow != 0 {
+				delete(laterWrites, string(result.Key)) // With the writes of an earlier loss, the collection would have stayed, with its expiry.
+				continue
+			}
 			expiresAt := result.ExpiresAt
+			if (t.setsExpiry || expiresAt != 0) && t.precedesLoss(result.ExpiryBelow) {
+				t.request.Replay.HasKeptState = true
+			}
 			if later, isFound := laterWrites[string(result.Key)]; isFound && later.time < expiresAt && t.request.Replay.Mode != model.ReplayLookup {
 				expiresAt = later.expiresAt
 			}

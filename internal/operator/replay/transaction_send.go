@@ -131,6 +131,9 @@ func (t *lostTransaction) listParts() []*lostTransaction {
 func (t *lostTransaction) encodeRequest(needsEvidence bool) []byte {
 	replay := t.request.Replay
 	replay.NeedsEvidence, replay.Following = needsEvidence, nil
+	for _, part := range t.listParts() {
+		part.request.Replay.HasKeptState = part.request.Replay.HasKeptState || part.precedesLoss(part.ValueBelow) || part.precedesLoss(part.ExpiryBelow)
+	}
 	for _, part := range t.following {
 		replay.Following = append(replay.Following, model.ReplayPart{Key: part.keys[0], Transaction: model.Append(nil, &part.request)})
 	}

@@ -72,8 +72,8 @@
   test: TestWriteBeforeTheApprovalOfAContradictionMayBuildOnAnOlderValue
 - name: lost_result_replaces_no_write_that_it_lacks
   file: operator/replay/inheritance.go
-  text: 'return assignedBelow != 0 &&'
-  replacement: 'return false &&'
+  text: 'return assignedBelow != 0 && older.loss'
+  replacement: 'return false && older.loss'
   package: operator/replay
   test: TestLostExpiryBetweenTwoApprovalsSupersedesNoAssignment
 - name: write_before_a_contradiction_may_keep_an_expiry
@@ -94,3 +94,21 @@
   replacement: ''
   package: operator/replay
   test: TestExpiryThatASecondLossHasKeptReplacesNoneOfTheFirst
+- name: skipped_write_is_stored
+  file: model/inheritance.go
+  text: 'return confirmed, !isConfirmed &&'
+  replacement: 'return confirmed, false && !isConfirmed &&'
+  package: operator/replay
+  test: TestOnlyAnAssignmentSupersedesALostWrite
+- name: replay_of_another_loss_is_a_change
+  file: kv/replay_inheritance.go
+  text: 'return highest > r.LossEnd ||'
+  replacement: 'return false && highest > r.LossEnd ||'
+  package: operator/replay
+  test: TestReplayOfAnotherApprovalNeedsAReview
+- name: kept_state_replaces_no_replay
+  file: kv/replay_inheritance.go
+  text: 'lowest < r.LossEnd && r.HasKeptState'
+  replacement: 'lowest < r.LossEnd && false'
+  package: operator/replay
+  test: TestReplayOfAnotherApprovalNeedsAReview

@@ -1,0 +1,91 @@
+package replay
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
+)
+
+// The disks of two approvals return together or in either order. Each return is followed by a replay, and by a purge if that permits one.
+func TestReplaysOfTwoLossesLeaveTheStateOfAHistoryWithoutThem(t *testing.T) {
+	types := []struct {
+		query     string
+		templates []string
+	}{
+		{stringQuery, []string{"SET k #", "SET k # PXAT #000", "DEL k", "SET k # KEEPTTL", "INCRBY k #", "APPEND k #"}},
+		{"HGETALL k; PEXPIRETIME k", []string{"HSET k f# #", "HDEL k f#", "HINCRBY k f# #", "DEL k"}},
+		{"SMEMBERS k; PEXPIRETIME k", []string{"SADD k m#", "SREM k m#", "DEL k"}},
+	}
+	propertytest.CheckMultiple(t, 10, func(t *rapid.T) {
+		selected := rapid.SampledFrom(types).Draw(t, "type")
+		p, reference := newTestPartition(t), newTestPartition(t)
+		defer p.cluster.Close()
+		defer reference.cluster.Close()
+		var scripts []string
+		for phase := range 3 {
+			var texts []string
+			for range rapid.IntRange(1, 2).Draw(t, "count") {
+				texts = append(texts, drawCommand(t, rapid.SampledFrom(selected.templates).Draw(t, "template")))
+			}
+			if rapid.Bool().Draw(t, "has expiry") { // A write precedes it, so that both histories have the key.
+				texts = append(texts, drawCommand(t, selected.templates[0]), drawCommand(t, rapid.SampledFrom([]string{"PEXPIREAT k #000", "PERSIST k"}).Draw(t, "expiry")))
+			}
+			script, isFlushed := strings.Join(texts, ","), rapid.Bool().Draw(t, "is checkpoint")
+			if reference.runScript(script); phase == 0 {
+				p.runScript(script)
+			} else {
+				p.loseWrites(script+",SET other x", isFlushed)
+			}
+			scripts = append(scripts, fmt.Sprint(script, " ", isFlushed))
+		}
+		items := p.items
+		p.items, items[1].Node, p.approvals[1].WriteSet = nil, "n1", []string{"n1"}
+		returns, outcomes := rapid.SampledFrom([][][]int{{{0, 1}}, {{0}, {1}}, {{1}, {0}}}).Draw(t, "returns"), ""
+		for _, indexes := range returns {
+			if !strings.Contains(outcomes, string(OutcomeUndecidable)) && rapid.Bool().Draw(t, "is purged") {
+				p.items = nil
+			}
+			for _, index := range indexes {
+				p.items = append(slices.Clip(p.items), items[index])
+			}
+			outcomes = p.replayItems(Options{})
+		}
+		if !strings.Contains(outcomes, string(OutcomeUndecidable)) {
+			require.Equal(t, reference.runCommands(selected.query), p.runCommands(selected.query), "%q %v %d: %s", scripts, returns, len(p.items), outcomes)
+		}
+	})
+}
+
+// A purge follows the first replay.
+func TestReplayOfAnotherApprovalNeedsAReview(t *testing.T) {
+	for _, test := range []struct {
+		first, second string
+		isReversed    bool
+		expected      string
+	}{
+		{"SET k 6", "INCRBY k 5", false, "undecidable => 6 -1"},
+		{"SET k 6 PXAT 5000", "SET k 7 KEEPTTL", false, "undecidable => 6 5000"},
+		{"SET k 6", "SET k x", false, "applied => x -1"},
+		{"SET k x", "PEXPIREAT k 5000", true, "undecidable => 5 5000"},
+	} {
+		p := newTestPartition(t)
+		p.runScript("SET k 5")
+		p.loseWrites(test.first, false)
+		p.loseWrites(test.second, true)
+		items := p.items
+		if items[1].Node, p.approvals[1].WriteSet = "n1", []string{"n1"}; test.isReversed {
+			slices.Reverse(items)
+		}
+		p.items = items[:1]
+		require.Equal(t, "applied", p.replayItems(Options{}), "%+v", test)
+		p.items = items[1:]
+		require.Equal(t, test.expected, p.replayItems(Options{})+" => "+p.runCommands(stringQuery), "%+v", test)
+		p.cluster.Close()
+	}
+}
