@@ -49,6 +49,27 @@ The test now runs every seed, and passed 24 of 24 in both variants.
 **Cost.** A node whose merges lag counts as full earlier, until they have caught up. Both rules count overwrites as new data. A salvage waits on a full disk. Merges without space rewrite the oldest run several times.
 An `Ack` grows by up to 10 bytes, and its fields need cluster version 5.
 
-**Open: unequal disks with a node down.** A later independent test filled the smaller of the two other disks to its last byte, and `DEL` was refused. A node that is alone in its reserve refuses nothing, although
-a write set of two cannot continue without it. f277647f made such a node refuse values, and was reverted: the permitted stop of any peer then made all its partitions read-only, the healthy ones too.
-A fix must refuse only in the write sets of two, and let the others drop the node. `TestOneFullDiskInAWriteSetOfTwoStillAcceptsDeletes` is the expected failure.
+## Unequal disks with a node down
+
+A later independent test filled the smaller of the two other disks to its last byte, and `DEL` was refused. A node that was alone in its reserve refused nothing, although
+a write set of two cannot continue without it.
+
+| Attempt | Result |
+| --- | --- |
+| f277647f lists such a node as full | Reverted: the stop of any peer made all its partitions read-only, the healthy ones too |
+| Only its write sets of two refuse values, from the start of its reserve | Overwrites that an absent copy's pin delays were refused (`TestProtectionOfAnAbsentCopyIsBounded`) |
+| They refuse once less than a quarter of its tables is free too, not counting the output of a merge | Kept |
+
+Its write sets of three would still take that space. So once they have taken a quarter of it, the leader moves the node out of those, as it would for a disk without any space. It returns when it has
+left its reserve, or no write set of two needs it. The rule for values that outrun a merge counts one member of two, and `EXPIRE` needs the space of its merge on every member, not only on the primary.
+
+On real processes, one of four nodes had a tmpfs with 150 MB free, and another was stopped:
+
+| Build | Free space at the end | Half of the keys deleted | `SET` afterwards |
+| --- | --- | --- | --- |
+| 76fac1a5 | 0 | 12,200 of 45,950 deletes were refused | Refused in two of four partitions |
+| This fix | 27 MB | All 42,900 succeeded | Accepted |
+
+**Tests.** `TestOneFullDiskInAWriteSetOfTwoStillAcceptsDeletes`, `TestWriteSetOfThreeLeavesTheReserveToAWriteSetOfTwo` and `TestExpireWaitsForTheSpaceOfABackup`.
+
+**Cost.** Two fields of cluster version 5. While a peer is down, a nearly full node leaves its healthy write sets earlier. A disk that has lost its reserve before the peer stops has none to keep.

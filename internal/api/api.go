@@ -268,7 +268,7 @@ type PartitionTiming struct {
 // StopCheck tells whether processes can stop without making a partition unwritable.
 type StopCheck struct {
 	OK bool `json:"ok"`
-	// AtRisk lists the partitions that would lack two working replicas.
+	// AtRisk lists the partitions that would lack two working replicas, or refuse values.
 	AtRisk []model.PartitionID `json:"at_risk"`
 	// WaitingFor names their other copies that are down, silent, impaired, draining or catching up.
 	WaitingFor []string `json:"waiting_for"`
@@ -282,6 +282,12 @@ type StopCheck struct {
 	ExpiredCertificates []string `json:"expired_certificates,omitempty"`
 	// FailedLinks lists the pairs of remaining processes that the service would need, and that did not reach each other.
 	FailedLinks []Link `json:"failed_links,omitempty"`
+	// FullNodes names the remaining members of those partitions whose disks are down to their reserve.
+	FullNodes []string `json:"full_nodes,omitempty"`
+	// Contradicted lists those of AtRisk that refuse clients until a contradiction is approved.
+	Contradicted []model.PartitionID `json:"contradicted,omitempty"`
+	// Unwritable lists the partitions that are already dead or read-only, whether or not a target has a copy. PathDrain omits them.
+	Unwritable []model.PartitionID `json:"unwritable,omitempty"`
 	// RemainingVoters names the current voters that are no targets, if a member is one.
 	RemainingVoters []string `json:"-"`
 	// Conditions holds those of WaitingFor, ExpiredCertificates and the nodes whose disks are full. PathDrain omits them.

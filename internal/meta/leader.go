@@ -227,7 +227,7 @@ func (l *Leader) completeAssignment(node model.NodeID, assignment *wire.Assignme
 	assignment.Health, assignment.FullNodes = l.nodes.GetHealthCheck(node), l.nodes.ListFullNodes()
 	assignment.Marks, assignment.Time = l.marks.TakeAssignment(node), l.clock.GetTimeAssignment(node)
 	assignment.IsMassRecovery = l.partitions.IsRecoveringMany()
-	assignment.DownNodes = l.nodes.ListDownNodes()
+	assignment.DownNodes, assignment.LoneFullNodes = l.nodes.ListDownNodes(), l.nodes.ListLoneFullNodes()
 	l.clock.NoteSentRenewal(node, assignment.Renewal)
 	l.commits.MarkUnconfirmed(assignment)
 }
@@ -254,6 +254,7 @@ func (l *Leader) newPlanner() *planner.Planner {
 		MayRecover: l.mayRecover, IsRecoveringMany: l.partitions.IsRecoveringMany,
 		MayBeBackup: l.nodes.MayBeBackup, AwaitsAdmission: l.scheduler.AwaitsAdmission, IsDraining: l.nodes.IsDraining, FindRunFailure: l.nodes.FindRunFailure,
 		DescribeImpairment: l.nodes.DescribeVerdict,
+		MustKeepReserve:    l.nodes.MustKeepReserve,
 		IsLive:             func(node model.NodeID) bool { return l.nodes.GetSession(node).IsLive() },
 		HasLocalError:      func(node model.NodeID) bool { return l.nodes.GetSession(node).GetStats().LocalError != "" },
 		HoldsRole:          func(grant model.Copy) bool { return l.nodes.HoldsRole(&grant) },

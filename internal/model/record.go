@@ -146,3 +146,6 @@ func (r *Record) IsSuspended() bool {
 
 // IsAccepted reports whether an operator approved the loss of block.
 func (r *Record) IsAccepted(block LostBlock) bool { return block.IsIn(r.AcceptedBlocks) }
+
+// NeedsAllMembers reports whether the partition would refuse every write without any one member of its write set.
+func (r *Record) NeedsAllMembers() bool { return len(r.WriteSet) < ReplicaCount }

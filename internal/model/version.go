@@ -80,6 +80,8 @@ const (
 	HostVersion ClusterVersion = 5
 	// SpaceLevelVersion permits wire.Ack.SpaceLevel, the two fields after it, and wire.RebuildReport.ReclaimableBytes.
 	SpaceLevelVersion ClusterVersion = 5
+	// LoneReserveVersion permits wire.Assignment.LoneFullNodes and wire.NodeStats.ReserveLevel.
+	LoneReserveVersion ClusterVersion = 5
 	// AbsenceVersion permits wire.HealthCheck.Absences with its stamp AbsencesAt.
 	AbsenceVersion ClusterVersion = 5
 	// ExitReportVersion permits wire.ExitReport.

@@ -147,6 +147,7 @@ func (n *Node) handleAssignment(assignment *wire.Assignment) {
 			n.applyRecordLazily(record)
 		}
 		n.env.FullNodes, n.env.DownNodes = assignment.FullNodes, assignment.DownNodes
+		n.env.LoneFullNodes = assignment.LoneFullNodes
 		previous := n.budget.assigned
 		n.marks.ApplyHolders(assignment.Marks.Holders)
 		n.heldMarks.ApplyAssignment(&assignment.Marks)

@@ -3,8 +3,10 @@ package node
 import (
 	"math"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // A delete frees space only after it has been logged, flushed and merged, and each of those needs space first. So a node
@@ -15,22 +17,13 @@ import (
 // the garbage within that bound (journal/row-850-garbage-shares-the-reserve.md).
 
 const (
-	// The reserve is a fraction of LogSize, plus what merges need: a fraction of the tables or of a mean replica, whichever is more.
-	reserveTableDivisor   = 8
-	reserveReplicaDivisor = 3
-	reserveLogDivisor     = 16
-	// A step of a merge does not shrink with the tables. So the fraction of the tables is doubled, by at most stepReserve, which
-	// holds the smallest step and its margin.
-	stepReserve = 16 << 20
-	// A full node accepts values again once a quarter of the reserve is free above it. A large one needs only 1/hysteresisDivisor,
-	// which is less than the garbage that makes a merge due.
-	hysteresisDivisor = 16
 	// Garbage and the output of running merges may use 1/maxUsedReserveDivisor of the merges' reserve before the node counts as full.
 	maxUsedReserveDivisor = 2
-	// The log may grow to 1/logSpaceDivisor of the free space, and the unflushed entries to half of that.
-	logSpaceDivisor = 4
 	// The log may always grow to 1/minLogDivisor of LogSize, which is a few segments.
 	minLogDivisor = 128
+	// The reserve of a node with few partitions also holds their unmerged runs. For a write set of two it keeps only 1/loneReserveDivisor of
+	// its tables, which holds the merge of deletes. So the garbage that the absent copy's pin keeps costs no write.
+	loneReserveDivisor = 4
 )
 
 // reserveState is the node's view of its own free space, and of the cluster's.
@@ -42,12 +35,8 @@ type reserveState struct {
 	reclaimableBytes int64
 	// isInUse is wire.NodeStats.UsesReserve.
 	isInUse bool
-}
-
-// getMergeReserve returns the part of the reserve that merges need.
-func getMergeReserve(tableBytes int64, replicaCount int) int64 {
-	share := tableBytes / reserveTableDivisor
-	return max(share+min(share, stepReserve), tableBytes/int64(reserveReplicaDivisor*max(replicaCount, 1)))
+	// level is wire.NodeStats.ReserveLevel.
+	level uint8
 }
 
 // getBacklogReserve returns the space that the largest full merge of a member needs, if that may exceed mergeReserve. A full merge
@@ -61,7 +50,7 @@ func (n *Node) getBacklogReserve(mergeReserve int64) (size int64) {
 			size = max(size, table.GetNewerSize(manifest))
 		}
 	}
-	return size + min(size/2, stepReserve)
+	return size + min(size/2, model.StepReserve)
 }
 
 // tableUsage describes the tables of a node.
@@ -74,21 +63,21 @@ type tableUsage struct {
 // getMaxGarbageBytes returns how much of the reserve garbage may use. It gets no part of what the merges that free it need, which is
 // the whole reserve of a small node.
 func (u tableUsage) getMaxGarbageBytes() int64 {
-	stepBytes := max(2*stepReserve, u.tableBytes/int64(reserveReplicaDivisor*max(u.replicaCount, 1)))
-	return max(getMergeReserve(u.tableBytes, u.replicaCount)-stepBytes, 0) / maxUsedReserveDivisor
+	stepBytes := max(2*model.StepReserve, u.tableBytes/int64(model.ReserveReplicaDivisor*max(u.replicaCount, 1)))
+	return max(model.GetMergeReserve(u.tableBytes, u.replicaCount)-stepBytes, 0) / maxUsedReserveDivisor
 }
 
 // countReclaimableBytes returns how many bytes of the tables count as free space.
 func (u tableUsage) countReclaimableBytes() int64 {
-	return min(u.uninstalledBytes+min(u.garbageBytes, u.getMaxGarbageBytes()), getMergeReserve(u.tableBytes, u.replicaCount)/maxUsedReserveDivisor)
+	return min(u.uninstalledBytes+min(u.garbageBytes, u.getMaxGarbageBytes()), model.GetMergeReserve(u.tableBytes, u.replicaCount)/maxUsedReserveDivisor)
 }
 
 // countStepBytes returns how many further bytes count as free: those of a merge's output in the part of the reserve that exists for a
 // step, and the reserve of that output itself. One step would otherwise make a small node full, and the hysteresis would keep it so.
 func (u tableUsage) countStepBytes() int64 {
-	reserve, installedBytes := getMergeReserve(u.tableBytes, u.replicaCount), max(u.tableBytes-u.uninstalledBytes, 0)
+	reserve, installedBytes := model.GetMergeReserve(u.tableBytes, u.replicaCount), max(u.tableBytes-u.uninstalledBytes, 0)
 	excess := max(u.uninstalledBytes-reserve/maxUsedReserveDivisor, 0)
-	return min(excess+reserve-getMergeReserve(installedBytes, u.replicaCount), min(u.tableBytes/reserveTableDivisor, stepReserve)*3/4)
+	return min(excess+reserve-model.GetMergeReserve(installedBytes, u.replicaCount), min(u.tableBytes/model.ReserveTableDivisor, model.StepReserve)*3/4)
 }
 
 // sumGarbageBytes estimates what full merges of all members would free.
@@ -113,6 +102,18 @@ func (n *Node) sumUninstalledBytes() int64 {
 	return max(total, 0)
 }
 
+// getReserveLevel returns the wire.NodeStats.ReserveLevel of a disk on which a write set of two needs neededBytes.
+func getReserveLevel(freeBytes, neededBytes int64) uint8 {
+	switch {
+	case freeBytes < neededBytes*3/4:
+		return wire.ReserveShrinking
+	case freeBytes < neededBytes:
+		return wire.ReserveNeeded
+	default:
+		return wire.ReserveSpare
+	}
+}
+
 // fitToFreeSpace updates the reserve's state, bounds the log, and returns the limit of the unflushed entries, which now
 // have unflushedBytes.
 func (n *Node) fitToFreeSpace(unflushedBytes int64) (unflushedLimit int64) {
@@ -126,8 +127,8 @@ func (n *Node) fitToFreeSpace(unflushedBytes int64) (unflushedLimit int64) {
 	logSize := int64(settings.LogSize)
 	stats := n.env.Tables.GetStats()
 	usage := tableUsage{tableBytes: stats.TableBytes, replicaCount: len(n.replicas)}
-	mergeReserve := getMergeReserve(usage.tableBytes, usage.replicaCount)
-	reserve := max(mergeReserve, n.getBacklogReserve(mergeReserve)) + logSize/reserveLogDivisor
+	mergeReserve := model.GetMergeReserve(usage.tableBytes, usage.replicaCount)
+	reserve := max(mergeReserve, n.getBacklogReserve(mergeReserve)) + logSize/model.ReserveLogDivisor
 	required := reserve + unflushedBytes
 	if state.freeBytes < 2*required {
 		usage.uninstalledBytes, usage.garbageBytes = n.sumUninstalledBytes(), n.sumGarbageBytes()
@@ -138,12 +139,16 @@ func (n *Node) fitToFreeSpace(unflushedBytes int64) (unflushedLimit int64) {
 	required -= usage.countReclaimableBytes()
 	required -= usage.countStepBytes()
 	state.reclaimableBytes = min(usage.garbageBytes, usage.getMaxGarbageBytes())
+	level := getReserveLevel(state.freeBytes, min(required, usage.tableBytes/loneReserveDivisor-mergeBytes))
 	if state.isInUse {
-		required += min(reserve/4, max(reserve/hysteresisDivisor, stepReserve))
+		required += model.GetReserveHysteresis(reserve)
 	}
 	state.isInUse = state.freeBytes < required
+	if state.level = max(state.level, level); !state.isInUse {
+		state.level = wire.ReserveSpare
+	}
 
-	logLimit := max(state.freeBytes/logSpaceDivisor, logSize/minLogDivisor)
+	logLimit := max(state.freeBytes/model.LogSpaceDivisor, logSize/minLogDivisor)
 	if state.freeBytes < unflushedBytes*5/4 {
 		logLimit = math.MaxInt64 // An early flush or reclamation would only fail sooner.
 	}

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
 // EXPIRE may rewrite 1/24 of the tables, which the log holds too. The smallest step of a merge writes up to 6 MiB and needs as
@@ -11,7 +13,7 @@ import (
 func TestReserveOfASmallDiskHoldsTheRewrittenValuesAndTheirMerge(t *testing.T) {
 	const stepSize = 6 << 20
 	for tableBytes := int64(128 << 20); tableBytes < 1<<32; tableBytes *= 2 {
-		require.Greater(t, getMergeReserve(tableBytes, 8), 2*tableBytes/24+3*stepSize)
+		require.Greater(t, model.GetMergeReserve(tableBytes, 8), 2*tableBytes/24+3*stepSize)
 	}
 }
 
@@ -22,7 +24,7 @@ func TestGarbageOfALargeNodeUsesAtMostHalfOfTheReserve(t *testing.T) {
 		garbageBytes := liveBytes * garbagePercent / 100
 		usage := tableUsage{tableBytes: liveBytes + garbageBytes, garbageBytes: garbageBytes, replicaCount: 400}
 		count := usage.countReclaimableBytes()
-		reserve := getMergeReserve(usage.tableBytes, usage.replicaCount)
+		reserve := model.GetMergeReserve(usage.tableBytes, usage.replicaCount)
 		require.Equal(t, isExpectedFull, diskBytes-usage.tableBytes+count < reserve, "garbagePercent %d", garbagePercent)
 		require.LessOrEqual(t, count, garbageBytes, "live data never counts as free")
 		require.LessOrEqual(t, count, reserve/2)
@@ -40,7 +42,7 @@ func TestGarbageLeavesTheSpaceOfAMergeStep(t *testing.T) {
 func TestOutputOfOneStepDoesNotMakeASmallNodeFull(t *testing.T) {
 	const installedBytes, stepBytes, replicaCount = 24 << 20, 4 << 20, 6
 	usage := tableUsage{tableBytes: installedBytes + stepBytes, uninstalledBytes: stepBytes, replicaCount: replicaCount}
-	required := getMergeReserve(usage.tableBytes, replicaCount) - usage.countReclaimableBytes() - usage.countStepBytes()
-	require.Equal(t, getMergeReserve(installedBytes, replicaCount)-stepBytes, required)
+	required := model.GetMergeReserve(usage.tableBytes, replicaCount) - usage.countReclaimableBytes() - usage.countStepBytes()
+	require.Equal(t, model.GetMergeReserve(installedBytes, replicaCount)-stepBytes, required)
 	require.Zero(t, tableUsage{tableBytes: installedBytes, replicaCount: replicaCount}.countStepBytes())
 }

@@ -27,6 +27,9 @@ func (n *Node) getStats() wire.NodeStats {
 	}
 	if n.files.syncedDefinition != nil {
 		stats.UsesReserve = n.reserve.isInUse
+		if n.files.syncedDefinition.HasVersion(model.LoneReserveVersion) {
+			stats.ReserveLevel = n.reserve.level
+		}
 	}
 	if applied := n.identity.current.Definition; applied.HasVersion(model.SyncedDefinitionVersion) {
 		stats.HasUnsyncedDefinition = cmp.Or(n.files.syncedDefinition, n.identity.stored.Definition).GetRevision() != applied.Revision

@@ -89,6 +89,9 @@ type Assignment struct {
 	IsUnconfirmed bool
 	// DownNodes, which is sorted, lists the nodes that have a copy and count as down. It needs model.AwaitedCopyVersion.
 	DownNodes []model.NodeID
+	// LoneFullNodes, which is sorted, lists the other nodes that are at ReserveNeeded or above. Only their write sets of two accept no new
+	// value. It needs model.LoneReserveVersion.
+	LoneFullNodes []model.NodeID
 }
 
 // FenceItem fences one partition at Ballot. Ballot 0 only asks for evidence.

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Assignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
@@ -105,6 +105,14 @@ func (z *Assignment) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.DownNodes[za0004].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "DownNodes", za0004)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LoneFullNodes)))
+	for za0005 := range z.LoneFullNodes {
+		o, err = z.LoneFullNodes[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LoneFullNodes", za0005)
 			return
 		}
 	}
@@ -376,6 +384,27 @@ func (z *Assignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LoneFullNodes")
+			return
+		}
+		if cap(z.LoneFullNodes) >= int(zb0006) {
+			z.LoneFullNodes = (z.LoneFullNodes)[:zb0006]
+		} else {
+			z.LoneFullNodes = make([]model.NodeID, zb0006)
+		}
+		for za0005 := range z.LoneFullNodes {
+			bts, err = z.LoneFullNodes[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LoneFullNodes", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -427,6 +456,10 @@ func (z *Assignment) Msgsize() (s int) {
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0004 := range z.DownNodes {
 		s += z.DownNodes[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.LoneFullNodes {
+		s += z.LoneFullNodes[za0005].Msgsize()
 	}
 	return
 }

@@ -30,7 +30,19 @@ type NodeStats struct {
 	CredentialFailure string
 	// HasUnsyncedDefinition is set while the disk lacks the definition that the run has applied. It needs model.SyncedDefinitionVersion.
 	HasUnsyncedDefinition bool
+	// ReserveLevel is the highest since UsesReserve began. It needs model.LoneReserveVersion.
+	ReserveLevel uint8
 }
+
+// Values of NodeStats.ReserveLevel. They matter to a node whose peers have space.
+const (
+	// ReserveSpare means that the disk can take further values, and still has room for deletes.
+	ReserveSpare uint8 = iota
+	// ReserveNeeded makes the node's write sets of two refuse values.
+	ReserveNeeded
+	// ReserveShrinking means that other partitions have taken a quarter of what those write sets need.
+	ReserveShrinking
+)
 
 // PartitionBytes is a number of bytes of one partition.
 type PartitionBytes struct {

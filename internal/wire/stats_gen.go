@@ -90,8 +90,8 @@ func (z *Budget) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeStats) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendInt64(o, z.BytesCopied)
 	o = msgp.AppendInt64(o, z.BytesRemaining)
 	o = msgp.AppendInt64(o, z.TableBytes)
@@ -118,6 +118,7 @@ func (z *NodeStats) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.UsesReserve)
 	o = msgp.AppendString(o, z.CredentialFailure)
 	o = msgp.AppendBool(o, z.HasUnsyncedDefinition)
+	o = msgp.AppendUint8(o, z.ReserveLevel)
 	return
 }
 
@@ -242,6 +243,14 @@ func (z *NodeStats) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReserveLevel, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReserveLevel")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -266,7 +275,7 @@ func (z *NodeStats) Msgsize() (s int) {
 	} else {
 		s += z.Archive.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.StringPrefixSize + len(z.CredentialFailure) + msgp.BoolSize
+	s += msgp.BoolSize + msgp.StringPrefixSize + len(z.CredentialFailure) + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 

@@ -99,13 +99,18 @@ func (p *Pipeline) CheckFirstEpoch(next *model.Definition) error {
 }
 
 // AddLostConfirmation makes check fail for every partition if the nodes that remain without stopped cannot confirm an entry.
-func (p *Pipeline) AddLostConfirmation(check *api.StopCheck, stopped []string) {
+// Only a node that has just answered and works well counts.
+func (p *Pipeline) AddLostConfirmation(check *api.StopCheck, stopped []string, hasAnswered func(model.NodeID) bool) {
 	if !check.OK || p.State.Roster == nil {
 		return
 	}
 	var absent []string
 	for _, name := range p.State.Roster.ListNames() {
-		if session := p.nodes.FindSession(name); !slices.Contains(stopped, name) && (!session.IsLive() || p.nodes.IsDraining(session.GetNode())) {
+		session := p.nodes.FindSession(name)
+		node := session.GetNode()
+		isWorking := session.IsLive() && hasAnswered(node) && !p.nodes.IsDraining(node) && !p.nodes.IsImpaired(node) &&
+			!session.GetStats().DiskUnusable && p.tracker.GetFailure(name) == ""
+		if !slices.Contains(stopped, name) && !isWorking {
 			absent = append(absent, name)
 		}
 	}

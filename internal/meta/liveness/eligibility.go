@@ -33,7 +33,7 @@ func (t *Tracker) isAvailable(node model.NodeID) bool {
 
 // MayBePrimary reports whether node should serve clients.
 func (t *Tracker) MayBePrimary(node model.NodeID) bool {
-	return !t.State.GetNode(node).Decommissioned && !t.IsDraining(node) && !t.IsImpaired(node)
+	return !t.State.GetNode(node).Decommissioned && !t.IsDraining(node) && !t.IsImpaired(node) && !t.MustKeepReserve(node)
 }
 
 // MayBeBackup reports whether node should join a write set, or become a learner in order to.

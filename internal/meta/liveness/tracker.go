@@ -159,6 +159,7 @@ func (t *Tracker) NoteHeartbeat(session *Session, connection uint64, heartbeat *
 		t.observer.PlanPartitions(session.partitions)
 	}
 	session.stats = heartbeat.Stats
+	t.updateMustKeepReserve(session)
 }
 
 // ReplaceRun follows the stored registration of the next run of session's node.

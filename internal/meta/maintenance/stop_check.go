@@ -9,6 +9,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/meta/members"
 	"github.com/pinecrest-freight/salvor/internal/meta/operation"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // listPartitionsOf returns the sorted partitions that have a copy on any of nodes.
@@ -46,16 +47,28 @@ func (h *Handler) surveyRemainingNodes(names []string, hasProbes bool, done func
 	for _, partition := range h.listPartitionsOf(nodes) {
 		groups = append(groups, listRemaining(partition))
 	}
+	for _, session := range h.nodes.ListSessions() { // Any of these may be needed for the confirmation quorum.
+		if session.IsLive() && !slices.Contains(nodes, session.GetNode()) {
+			groups = append(groups, []model.NodeID{session.GetNode()})
+		}
+	}
 	h.surveyLinks(groups, hasProbes, func(survey *linkSurvey, err error) {
 		check := api.StopCheck{AtRisk: []model.PartitionID{}, LocalErrors: h.nodes.ListLocalErrors()}
-		var waitingFor []model.NodeID
+		var waitingFor, fullNodes []model.NodeID
 		for _, partition := range h.listPartitionsOf(nodes) {
 			remaining := slices.DeleteFunc(listRemaining(partition), func(node model.NodeID) bool { return !survey.hasAnswered(node) })
 			failedLinks, hasWorkingLink := survey.listFailedLinks(remaining, h.GetNodeName)
+			full, isStopped := h.nodes.ListRefusingMembers(remaining), h.GetRecord(partition).IsStopped()
+			if hasWorkingLink && len(full) == 0 && !isStopped {
+				continue
+			}
+			check.AtRisk, fullNodes = append(check.AtRisk, partition), append(fullNodes, full...)
+			if isStopped {
+				check.Contradicted = append(check.Contradicted, partition)
+			}
 			if hasWorkingLink {
 				continue
 			}
-			check.AtRisk = append(check.AtRisk, partition)
 			check.AddFailedLinks(failedLinks)
 			for _, holder := range h.GetRecord(partition).Copies {
 				if !slices.Contains(remaining, holder.Node) && !slices.Contains(nodes, holder.Node) {
@@ -64,8 +77,11 @@ func (h *Handler) surveyRemainingNodes(names []string, hasProbes bool, done func
 			}
 		}
 		slices.Sort(waitingFor)
+		if slices.Sort(fullNodes); len(fullNodes) > 0 {
+			check.FullNodes = h.GetNodeNames(slices.Compact(fullNodes))
+		}
 		check.OK, check.WaitingFor = len(check.AtRisk) == 0, h.GetNodeNames(slices.Compact(waitingFor))
-		h.commits.AddLostConfirmation(&check, names)
+		h.commits.AddLostConfirmation(&check, names, survey.hasAnswered)
 		live := slices.DeleteFunc(slices.Clone(nodes), func(node model.NodeID) bool { return !h.nodes.GetSession(node).IsLive() })
 		h.members.AddExpiredCertificates(&check, h.GetNodeNames(live))
 		done(check, err)
@@ -76,7 +92,9 @@ func (h *Handler) surveyRemainingNodes(names []string, hasProbes bool, done func
 // targets: nodes, members, racks or zones. A process counts only if it answers now, so "cannot tell" is no.
 func (h *Handler) CheckStop(targets []string, answer func(api.StopCheck, error)) {
 	done := func(check api.StopCheck, err error) {
-		check.Conditions = h.status.ListConditionsOf(slices.Concat(check.WaitingFor, check.ExpiredCertificates, h.GetNodeNames(h.nodes.ListFullNodes())))
+		check.Conditions = h.status.ListConditionsOf(slices.Concat(check.WaitingFor, check.ExpiredCertificates, check.FullNodes,
+			h.GetNodeNames(h.nodes.ListFullNodes())))
+		check.Unwritable = h.listUnwritable()
 		answer(check, err)
 	}
 	nodes, stopped, err := h.expandTargets(targets)
@@ -96,6 +114,17 @@ func (h *Handler) CheckStop(targets []string, answer func(api.StopCheck, error))
 			h.checkMemberStop(nodes, stopped, done)
 		}
 	}})
+}
+
+// listUnwritable returns the partitions that are dead or read-only.
+func (h *Handler) listUnwritable() (partitions []model.PartitionID) {
+	brokenLinks := h.nodes.FindBrokenLinks()
+	for partition := range model.PartitionID(h.partitions.GetCount()) {
+		if state := h.partitions.GetReportedState(partition, brokenLinks); state == wire.StateDead || state == wire.StateReadOnly {
+			partitions = append(partitions, partition)
+		}
+	}
+	return partitions
 }
 
 // checkMemberStop is checkNodeStop of nodes, and also requires a quorum of current voters without the members stopped.

@@ -39,6 +39,8 @@ type Cluster struct {
 	IsLive, IsImpaired, IsCutOff, HasLocalError, CanStoreEntries, MayBePrimary, IsDraining func(model.NodeID) bool
 
 	IsRecoveringMany func() bool
+	// MustKeepReserve reports whether a node must leave the write sets that can continue without it.
+	MustKeepReserve func(model.NodeID) bool
 
 	MayRecover         func(model.PartitionID) bool
 	HoldsRole          func(model.Copy) bool

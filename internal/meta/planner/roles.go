@@ -9,6 +9,7 @@ func (c *Cluster) GrantRole(next *model.Record, role model.Role, hasLostBlocks b
 		holder, node := &next.Copies[index], next.Copies[index].Node
 		switch isLearner := role == model.RoleLearner; {
 		case !c.IsLive(node) || c.HoldsRole(*holder) || isLearner && !c.mayBeLearner(node, hasLostBlocks):
+		case isLearner && !hasLostBlocks && !next.Sealed && c.MustKeepReserve(node):
 		case c.AwaitsAdmission(next, node):
 		case isLearner && c.GetLease(node).HeardAt <= c.GetLease(node).DroppedAt:
 			awaitedNodes = append(awaitedNodes, node) // It was probably dropped because it is dead.

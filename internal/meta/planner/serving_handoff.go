@@ -82,6 +82,20 @@ func (p *Planner) planDrain(record *model.Record) bool {
 	return true
 }
 
+// planReserve moves one role off a node that must keep its reserve, if two members remain without it. It reports whether it did.
+func (p *Planner) planReserve(record *model.Record) bool {
+	index := slices.IndexFunc(record.Copies, func(holder model.Copy) bool { return holder.Role.IsMember() && p.MustKeepReserve(holder.Node) })
+	if index < 0 {
+		return false
+	}
+	remaining := p.ListRemaining(p.Progress, record, []model.NodeID{record.Copies[index].Node})
+	if len(slices.DeleteFunc(remaining, func(node model.NodeID) bool { return !p.MayBePrimary(node) || !p.GetLease(node).IsConnected })) < 2 {
+		return false
+	}
+	p.planRemoval(record, &record.Copies[index], "short of disk space, which it keeps for partitions with two members")
+	return true
+}
+
 // ListRemaining returns the members of an open partition's write set that are working and are neither
 // impaired, draining nor in excluded.
 func (c *Cluster) ListRemaining(progress *Progress, record *model.Record, excluded []model.NodeID) (remaining []model.NodeID) {

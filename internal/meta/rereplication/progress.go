@@ -61,7 +61,7 @@ func (s *Scheduler) getNextPhase(next *model.Record, progress *copyProgress) cop
 	switch {
 	case progress.phase >= copyAbandoned && s.isOutOfRoom(next.Partition, progress.node):
 		return copyAbandoned
-	case s.runs.IsAbsent(progress.node) || s.runs.IsDraining(progress.node):
+	case s.runs.IsAbsent(progress.node) || s.runs.IsDraining(progress.node) || !next.Sealed && s.runs.MustKeepReserve(progress.node):
 		return copyAbsent
 	case s.AwaitsAdmission(next, progress.node):
 		return copyEmpty

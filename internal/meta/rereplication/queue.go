@@ -106,6 +106,7 @@ func (s *Scheduler) countCopies() Cluster {
 		view.AddPeers(holders)
 	}
 	for index, known := range s.nodes {
+		view[index].logLimits = newLogLimits(&s.leader.GetDefinition().Settings)
 		if view[index].FreeBytes = math.MaxInt64; known.report != nil {
 			view[index].FreeBytes, view[index].ReclaimableBytes = known.report.GetAvailableBytes(), known.report.ReclaimableBytes
 		}

@@ -1,5 +1,12 @@
 package rereplication
 
+import (
+	"sort"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+)
+
 // Overwritten values stay until a merge, so a target keeps space free for live writes (journal/headroom-of-targets.md).
 
 const (
@@ -21,7 +28,25 @@ func computeSpareBytes(freeBytes, storedBytes, largestSize int64) int64 {
 	return min(computeLimit(minHeadroomDivisor), max(computeLimit(growthDivisor), freeBytes-maxGrowingCopyCount*largestSize/growthDivisor))
 }
 
+// logLimits holds the settings on which a node's reserve depends.
+type logLimits struct{ logSize, memoryTableSize int64 }
+
+func newLogLimits(settings *config.Settings) logLimits {
+	return logLimits{int64(settings.LogSize), int64(settings.MemoryTableSize)}
+}
+
+// leavesReserve reports whether a node with copyCount copies of storedBytes would accept values, even after a refusal and with as many
+// unflushed entries as it permits. The fixed parts of the reserve exceed the headroom of computeSpareBytes on a disk below a few gigabytes.
+func (l logLimits) leavesReserve(freeBytes, storedBytes int64, copyCount int) bool {
+	reserve := model.GetMergeReserve(storedBytes, copyCount) + l.logSize/model.ReserveLogDivisor
+	unflushedBytes := min(l.memoryTableSize, freeBytes/model.LogSpaceDivisor/2)
+	return freeBytes-unflushedBytes >= reserve+model.GetReserveHysteresis(reserve)
+}
+
 // EstimateSpareBytes returns how many bytes of new copies a node can take if its copyCount copies have one size.
-func EstimateSpareBytes(freeBytes, tableBytes int64, copyCount int) int64 {
-	return max(0, computeSpareBytes(freeBytes, tableBytes, tableBytes/int64(max(copyCount, 1))))
+func EstimateSpareBytes(settings *config.Settings, freeBytes, tableBytes int64, copyCount int) int64 {
+	spareBytes := max(0, computeSpareBytes(freeBytes, tableBytes, tableBytes/int64(max(copyCount, 1))))
+	return int64(sort.Search(int(spareBytes), func(size int) bool {
+		return !newLogLimits(settings).leavesReserve(freeBytes-int64(size), tableBytes+int64(size), copyCount+1)
+	}))
 }

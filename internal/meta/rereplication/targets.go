@@ -45,6 +45,7 @@ type Node struct {
 	// largestSize is that of the largest copy. A merge needs as much space again.
 	largestSize  int64
 	maxCopyCount int
+	logLimits    logLimits
 	// isPeer is indexed by model.NodeID, and is set for the nodes that share a partition with this one. It may be nil.
 	isPeer []bool
 	// groups has a bit for each sharedGroup.
@@ -70,7 +71,8 @@ func (n *Node) isShortOfSpace() bool {
 
 // hasRoom reports whether a further copy of size bytes leaves the space that live writes need.
 func (n *Node) hasRoom(size int64) bool {
-	return size <= computeSpareBytes(n.FreeBytes-n.IncomingBytes, n.StoredBytes-n.ReclaimableBytes, max(n.largestSize, size))
+	return size <= computeSpareBytes(n.FreeBytes-n.IncomingBytes, n.StoredBytes-n.ReclaimableBytes, max(n.largestSize, size)) &&
+		n.logLimits.leavesReserve(n.FreeBytes-n.IncomingBytes-size, n.StoredBytes+size, n.CopyCount+1)
 }
 
 // hasRoomForSecondCopy is hasRoom for a partition that refuses writes until it has the copy.

@@ -116,6 +116,9 @@ func (c *Collector) listNodeConditions(session *liveness.Session) []api.Conditio
 	case slices.Contains(c.nodes.ListFullNodes(), session.GetNode()):
 		addCondition(api.ConditionDisksFull, fmt.Sprintf("the disk is full but for a reserve of %s, so its partitions refuse new values; "+
 			"delete keys, or add disk space or nodes", formatBytes(report.FreeBytes)))
+	case c.nodes.IsFullForWriteSetOfTwo(session.GetNode()):
+		addCondition(api.ConditionDisksFull, fmt.Sprintf("the disk is full but for a reserve of %s, so its partitions with only two members refuse "+
+			"new values; start the absent nodes, delete keys, or add disk space", formatBytes(report.FreeBytes)))
 	case report.FreeBytes < minFreeBytes || stats.UsesReserve:
 		addCondition(api.ConditionDiskSpaceLow, fmt.Sprintf("the disk has %s free beside %s of tables; add disk space or nodes",
 			formatBytes(report.FreeBytes), formatBytes(stats.TableBytes)))
@@ -129,7 +132,7 @@ func (c *Collector) describeSpace(status *api.RebuildStatus) {
 		if c.nodes.MayBeTarget(session.GetNode()) && c.scheduler.GetReport(session.GetNode()) != nil {
 			report := c.scheduler.GetReport(session.GetNode())
 			liveBytes := session.GetStats().TableBytes - report.ReclaimableBytes
-			status.SpareBytes += rereplication.EstimateSpareBytes(report.GetAvailableBytes(), liveBytes, len(session.ListPartitions()))
+			status.SpareBytes += rereplication.EstimateSpareBytes(&c.GetDefinition().Settings, report.GetAvailableBytes(), liveBytes, len(session.ListPartitions()))
 		}
 	}
 	if c.partitions.GetStateCounts()[wire.StateHealthy] == c.partitions.GetCount() {

@@ -8,16 +8,19 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
-// FindFullMember returns the name of a node of Shared.FullNodes in the write set, or "".
+// FindFullMember returns the name of a node of Shared.FullNodes in the write set, or of Shared.LoneFullNodes in a write set of two, or "".
 func (s *Scheduler) FindFullMember() string {
-	if len(s.env.FullNodes) == 0 {
+	if len(s.env.FullNodes) == 0 && len(s.env.LoneFullNodes) == 0 {
 		return ""
 	}
-	index := slices.IndexFunc(s.replica.GetRecord().WriteSet, func(member model.Member) bool { return slices.Contains(s.env.FullNodes, member.Node) })
+	record := s.replica.GetRecord()
+	index := slices.IndexFunc(record.WriteSet, func(member model.Member) bool {
+		return slices.Contains(s.env.FullNodes, member.Node) || record.NeedsAllMembers() && slices.Contains(s.env.LoneFullNodes, member.Node)
+	})
 	if index < 0 {
 		return ""
 	}
-	return s.env.Identity.Definition.NodeNames[s.replica.GetRecord().WriteSet[index].Node]
+	return s.env.Identity.Definition.NodeNames[record.WriteSet[index].Node]
 }
 
 const (
@@ -65,13 +68,18 @@ func (s *Scheduler) getFlushedRewrittenSize() int64 {
 }
 
 // AdmitRewrite reports whether the next entry may repeat a stored value of size bytes, and if so counts it. On a full disk, the
-// log records and tables of the unflushed rewrites must leave the space of the merge that frees them.
+// log records and tables of the unflushed rewrites must leave the space of the merge that frees them, on each member's disk.
 func (s *Scheduler) AdmitRewrite(size int) bool {
 	if s.FindFullMember() == "" {
 		return true
 	}
 	unflushedSize := s.getRewrittenSize() - s.getFlushedRewrittenSize() + int64(size)
-	return s.env.Tables.HasSpaceForFullMerge(s.replica.GetManifest(), 2*unflushedSize) && s.takeRewriteShare(size)
+	lowestFreeBytes, _ := s.replica.GetLowestFreeBytes()
+	if !s.env.Tables.HasSpaceForFullMerge(s.replica.GetManifest(), 2*unflushedSize, lowestFreeBytes) {
+		s.startSpaceProbes()
+		return false
+	}
+	return s.takeRewriteShare(size)
 }
 
 // takeRewriteShare counts size bytes, unless a full disk's share is used up.

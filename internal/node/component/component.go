@@ -32,6 +32,8 @@ type Shared struct {
 	IsolationTimeout time.Duration
 	// FullNodes is the newest wire.Assignment.FullNodes.
 	FullNodes []model.NodeID
+	// LoneFullNodes is the newest wire.Assignment.LoneFullNodes.
+	LoneFullNodes []model.NodeID
 	// DownNodes is the newest wire.Assignment.DownNodes.
 	DownNodes []model.NodeID
 	// MemoryTableSize is the part of the setting memory_table_size for which the node has memory.

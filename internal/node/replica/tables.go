@@ -110,9 +110,9 @@ func (r *Replica) HasUnflushedWrites(through model.Decree) bool {
 	return r.log.hasWriteThrough(through)
 }
 
-// FindFullMember returns the name of a node of Environment.FullNodes in a primary's write set, or "".
+// FindFullMember returns checkpoint.Scheduler.FindFullMember of a primary, or "".
 func (r *Replica) FindFullMember() string {
-	if len(r.env.FullNodes) == 0 || r.primary == nil {
+	if r.primary == nil {
 		return ""
 	}
 	return r.primary.checkpoints.FindFullMember()

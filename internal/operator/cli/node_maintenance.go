@@ -37,6 +37,9 @@ func newOKToStopCommand() *cobra.Command {
 }
 
 func describeSafeStop(check *api.StopCheck, targets string) string {
+	if len(check.Unwritable) > 0 {
+		return fmt.Sprintf("no partition loses its writes without %s, but these are already dead or read-only: %s", targets, formatList(check.Unwritable, maxListedRows))
+	}
 	if slices.ContainsFunc(check.Conditions, func(condition api.Condition) bool { return condition.Kind == api.ConditionDisksFull }) {
 		return fmt.Sprintf("every partition keeps two working copies without %s, but those on full disks already refuse new values", targets)
 	}
@@ -57,6 +60,12 @@ func describeStopRisk(check *api.StopCheck) string {
 	if len(check.AtRisk) > 0 {
 		risks = append(risks, fmt.Sprintf("%s would not be writable (%s)",
 			formatCount(len(check.AtRisk), "partition"), formatList(check.AtRisk, maxListedRows)))
+	}
+	if len(check.FullNodes) > 0 {
+		risks = append(risks, "the disks of these remaining nodes are too full for new values: "+formatList(check.FullNodes, maxListedRows))
+	}
+	if len(check.Contradicted) > 0 {
+		risks = append(risks, "these partitions are contradicted, and serve nothing until an approval: "+formatList(check.Contradicted, maxListedRows))
 	}
 	if len(check.FailedLinks) > 0 {
 		risks = append(risks, "check the network between these pairs, which did not reach each other: "+formatList(check.FailedLinks, maxListedRows))

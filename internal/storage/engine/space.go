@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -47,11 +48,14 @@ func (e *Engine) getFreeSize() int64 {
 
 // HasSpaceForMerge reports whether the disk can take size bytes of a merge's output, besides the running merges and the
 // checkpoints that it is fetching. A merge that filled the disk would take the node out of its write sets.
-func (e *Engine) HasSpaceForMerge(size int64) bool {
+func (e *Engine) HasSpaceForMerge(size int64) bool { return e.fitsMerge(size, math.MaxInt64) }
+
+// fitsMerge is HasSpaceForMerge on a disk like this one that has at most maxFreeSize free bytes.
+func (e *Engine) fitsMerge(size, maxFreeSize int64) bool {
 	if size == 0 {
 		return true
 	}
-	available := e.getFreeSize() - e.space.mergeSize - e.GetStats().BytesUnshipped
+	available := min(e.getFreeSize()-e.space.mergeSize-e.GetStats().BytesUnshipped, maxFreeSize)
 	tableSize := e.Store.GetCompleteBytes()
 	margin := min(max(tableSize/mergeMarginDivisor, minMergeMargin), maxMergeMargin, tableSize/maxMarginDivisor)
 	// A step may be a large part of a small node. Its margin then takes only half of what it leaves of the reserve.
@@ -73,12 +77,13 @@ func (e *Engine) HasSpaceForGrowth(size, tableSize int64) bool {
 	return GetGrowthSpace(size, tableSize) <= e.getFreeSize()
 }
 
-// HasSpaceForFullMerge reports whether a full merge of manifest could still start once addedSize more bytes are in use.
-func (e *Engine) HasSpaceForFullMerge(manifest *model.Manifest, addedSize int64) bool {
+// HasSpaceForFullMerge reports whether a full merge of manifest could still start once addedSize more bytes are in use, on this disk and on one with
+// otherFreeSize free bytes.
+func (e *Engine) HasSpaceForFullMerge(manifest *model.Manifest, addedSize, otherFreeSize int64) bool {
 	if full := e.Store.StartFullMerge(manifest); full != nil {
 		addedSize += full.EstimateStepSize()
 	}
-	return e.HasSpaceForMerge(addedSize)
+	return e.fitsMerge(addedSize, otherFreeSize)
 }
 
 // HasSpaceForCatchUp reports whether the disk can take size bytes of tables beside those that they replace. While other

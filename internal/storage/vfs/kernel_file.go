@@ -115,6 +115,10 @@ func SyncInheritedFile(file File) error {
 	return file.Sync()
 }
 
+// retriedRangeSize is the size of the parts in which a large read is repeated after a bad sector. Only a part that fails is read sector
+// by sector. A bisection would need fewer reads, but more that fail, and each of those can take a device seconds.
+const retriedRangeSize = 8 * SectorSize
+
 // ReadAroundBadSectors fills buffer through read, which is a File's ReadAt or ReadDeviceAt. It returns
 // the file offset of each bad sector, whose bytes it sets to zero. The count includes those bytes, and
 // err is io.EOF or an error other than a bad sector.
@@ -124,12 +128,20 @@ func ReadAroundBadSectors(
 	if count, err = read(buffer, offset); !IsBadSector(err) {
 		return count, nil, err
 	}
+	partSize := int64(SectorSize)
+	if len(buffer) > 2*retriedRangeSize {
+		partSize = retriedRangeSize
+	}
 	for count = 0; count < len(buffer); {
 		position := offset + int64(count)
-		start, end := alignRange(position, 1)
-		part := buffer[count:min(int64(len(buffer)), end-offset)]
-		length, err := read(part, position)
-		if IsBadSector(err) {
+		start := position - position%partSize
+		part := buffer[count:min(int64(len(buffer)), start+partSize-offset)]
+		var length int
+		if partSize > SectorSize {
+			var partOffsets []int64
+			length, partOffsets, err = ReadAroundBadSectors(read, part, position)
+			badOffsets = append(badOffsets, partOffsets...)
+		} else if length, err = read(part, position); IsBadSector(err) {
 			clear(part)
 			badOffsets, length, err = append(badOffsets, start), len(part), nil
 		}

@@ -1,14 +1,12 @@
 package incident
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -153,18 +151,5 @@ func TestPrimaryLearnsOfSpaceThatItsIdleBackupsGain(t *testing.T) {
 		s.restoreNetwork()
 		require.Contains(s.t, s.Request(s.a.ID, wire.OperationSet, "new").Response.Detail, "its merges lag")
 		s.pollUntil(2*time.Second, "a value is accepted", func() bool { return s.Request(s.a.ID, wire.OperationSet, "new").IsOK() })
-	})
-}
-
-// The partition cannot continue without b, so b must keep its reserve although a has space.
-func TestOneFullDiskInAWriteSetOfTwoStillAcceptsDeletes(t *testing.T) {
-	runScript(t, smallDiskOptions, func(s *scenario) {
-		s.dropReplica(s.c)
-		s.SetValueSize(fillingValueSize)
-		s.b.Disk.SetFreeBytes(new(int64(smallDiskSize)))
-		refusal, _ := s.writeUntilRefused(maxFillingKeyCount)
-		require.NotNil(s.t, refusal)
-		knownbug.ExpectSymptom(s.t, 2410, !strings.Contains(refusal.Response.Detail, "the disk of "+getName(s.b)+" is full"),
-			"b has used its reserve and left the write set, so the partition refuses deletes too")
 	})
 }

@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
-	"github.com/pinecrest-freight/salvor/internal/meta"
-	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
 func TestStopCheckNamesFullDisks(t *testing.T) {
@@ -18,8 +16,24 @@ func TestStopCheckNamesFullDisks(t *testing.T) {
 		}
 		refusal, _ := s.writeUntilRefused(maxFillingKeyCount)
 		require.NotNil(s.t, refusal)
-		check, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(api.StopCheck, error)) { leader.CheckStop(getNames(s.b), done) })
-		require.NoError(s.t, err)
+		check := s.checkStop(s.b)
 		require.Regexp(s.t, api.ConditionDisksFull, fmt.Sprintf("%#v", check.Conditions))
+		require.False(s.t, check.OK)
+		require.NotEmpty(s.t, check.FullNodes)
+		require.Subset(s.t, getNames(s.a, s.c), check.FullNodes)
+		require.Empty(s.t, check.WaitingFor)
+	})
+}
+
+// One full disk costs no write until a write set of two needs it.
+func TestStopCheckNeedsSpaceOnBothRemainingDisks(t *testing.T) {
+	runScript(t, smallDiskOptions, func(s *scenario) {
+		s.limitFreeBytes(s.c, 900<<10)
+		s.writeKey()
+		require.Len(s.t, s.getWriteSet(), 3)
+		check := s.checkStop(s.b)
+		require.False(s.t, check.OK)
+		require.Equal(s.t, getNames(s.c), check.FullNodes)
+		require.True(s.t, s.checkStop(s.c).OK)
 	})
 }

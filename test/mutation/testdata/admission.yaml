@@ -24,8 +24,8 @@
   test: TestHeadroomDelaysNoSecondCopy
 - name: expiry_leaves_the_space_of_its_merge
   file: node/checkpoint/full_disk.go
-  text: 's.env.Tables.HasSpaceForFullMerge(s.replica.GetManifest(), 2*unflushedSize)'
-  replacement: 'unflushedSize > 0'
+  text: 's.env.Tables.HasSpaceForFullMerge(s.replica.GetManifest(), 2*unflushedSize, lowestFreeBytes)'
+  replacement: '(unflushedSize > 0 && lowestFreeBytes > 0)'
   package: testing/incident
   test: TestDeletesFreeAFullClusterThatHasNoRoomForAMerge
 - name: batch_skips_the_end_of_a_segment

@@ -96,7 +96,7 @@
   test: TestReturningCopyMovesOnlyMissedBytesAfterMassDeletes
 - name: garbage_uses_only_part_of_the_reserve
   file: node/reserve.go
-  text: 'min(u.uninstalledBytes+min(u.garbageBytes, u.getMaxGarbageBytes()), getMergeReserve(u.tableBytes, u.replicaCount)/maxUsedReserveDivisor)'
+  text: 'min(u.uninstalledBytes+min(u.garbageBytes, u.getMaxGarbageBytes()), model.GetMergeReserve(u.tableBytes, u.replicaCount)/maxUsedReserveDivisor)'
   replacement: 'u.uninstalledBytes + u.garbageBytes'
   package: node
   test: TestGarbageOfALargeNodeUsesAtMostHalfOfTheReserve
