@@ -5,12 +5,14 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/bootstrap"
 	"github.com/pinecrest-freight/salvor/internal/meta/diagnosis"
 	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
+	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
@@ -25,6 +27,8 @@ type Provisional struct {
 	evidence [][]model.Evidence
 	// incompleteNodes names the nodes whose evidence may lack a lost block.
 	incompleteNodes []string
+	// hasMemberQuorum is set if the states are those of a quorum, one of which has each committed record.
+	hasMemberQuorum bool
 }
 
 // provisionalDriver is the Driver of a Leader that handles no event.
@@ -82,7 +86,7 @@ func NewProvisional(file *config.Cluster, states []*metastate.State, views []*wi
 		return nil, err
 	}
 	state, viewsByNode := service.member.State, make(map[model.NodeID]*wire.NodeView)
-	p := &Provisional{evidence: make([][]model.Evidence, len(state.Partitions))}
+	p := &Provisional{evidence: make([][]model.Evidence, len(state.Partitions)), hasMemberQuorum: len(states) >= file.GetQuorumSize()}
 	for _, view := range views {
 		node, isKnown := service.member.FindNodeID(view.Dump.Address.Name)
 		if !isKnown || !isOfOrigin(view, state.Definition) {
@@ -224,7 +228,13 @@ func (p *Provisional) Diagnose(partition *model.PartitionID) api.Diagnosis {
 	result := api.Diagnosis{Partitions: []api.PartitionDiagnosis{}, LocalErrors: l.nodes.ListLocalErrors(), Unresponsive: append([]string{}, p.incompleteNodes...)}
 	for _, id := range l.ListDiagnosedPartitions(partition) {
 		stored := &l.State.Partitions[id]
-		described := l.DescribeEvaluation(&diagnosis.Evaluation{Record: stored.Record, Decision: l.EvaluateEvidence(stored.Record, stored.Committed, p.evidence[id])})
+		decision := l.EvaluateEvidence(stored.Record, stored.Committed, p.evidence[id])
+		described := l.DescribeEvaluation(&diagnosis.Evaluation{Record: stored.Record, Decision: decision})
+		if absent := recovery.ListAbsentMembers(stored.Record, decision.Survivors); described.Verdict == recovery.VerdictProven && len(absent) > 0 && !p.hasMemberQuorum {
+			described.Verdict, described.MayHaveContinued = recovery.VerdictUnproven, l.GetNodeNames(absent)
+			described.Reason += "; that holds only if the partition has not continued on " + strings.Join(described.MayHaveContinued, " or ") +
+				" under a later record, which only a metadata quorum can tell"
+		}
 		described.DropHistory = l.GetDropHistory(id, 0)
 		if isPresumed(stored.Record) {
 			described.Reason = "no running member or node has a record of the partition, so its first placement is presumed"

@@ -120,7 +120,10 @@ func (a *Archiver) GetStats() *wire.ArchiveStats {
 		Error: cmp.Or(a.batches.failure.describe(now), a.sweeps.failure.describe(now)),
 	}
 	for _, s := range a.streams {
-		stats.Lag, stats.Error = max(stats.Lag, int64(now-s.completeAt)), cmp.Or(stats.Error, s.describeFailure(now))
+		stats.Error = cmp.Or(stats.Error, s.describeFailure(now))
+	}
+	for _, s := range a.streams {
+		stats.Lag = max(stats.Lag, int64(a.getLag(s, stats.Error != "")))
 	}
 	return stats
 }

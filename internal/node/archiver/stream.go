@@ -37,8 +37,9 @@ type stream struct {
 	start, cursor model.Position
 	// startCount counts the calls of restartStream. Each voids what the running jobs learn about the base.
 	startCount int
-	// completeAt is when the archive last held every committed entry.
-	completeAt time.Duration
+	// completeAt is when the archive last held every committed entry, or the start of the stream until hasBeenComplete is set.
+	completeAt      time.Duration
+	hasBeenComplete bool
 	// listedGeneration is the newest sync after whose start a stored batch has listed the partition as served.
 	listedGeneration uint64
 	// isListed is set once any stored batch has done so.
@@ -122,8 +123,24 @@ func (s *stream) isCurrent() bool {
 // noteCursor takes the committed decree at an earlier time.
 func (s *stream) noteCursor(committed model.Decree, committedAt time.Duration) {
 	if s.cursor.Decree >= committed && s.record != nil && s.base == baseArchived {
-		s.completeAt = max(s.completeAt, committedAt)
+		s.completeAt, s.hasBeenComplete = max(s.completeAt, committedAt), true
 	}
+}
+
+// firstUploadTimeout is how long a new stream presumes that the former server has archived the entries that precede it.
+const firstUploadTimeout = 5 * time.Second
+
+// getLag bounds the time since the archive held every committed entry of s. A new stream does not know how far the former server got.
+// So if the store fails or is slow, the bound is the age of the oldest entry that the stream has yet to upload.
+func (a *Archiver) getLag(s *stream, hasFailure bool) time.Duration {
+	lag := a.env.Now() - s.completeAt
+	if s.hasBeenComplete || !hasFailure && lag <= firstUploadTimeout || !s.isCurrent() {
+		return lag
+	}
+	if entries := a.backlog.ListEntries(s.replica, s.cursor.Decree); len(entries) > 0 && entries[0].Time > 0 {
+		lag = max(lag, time.Duration(a.env.GetWallTime()-entries[0].Time))
+	}
+	return lag
 }
 
 func (s *stream) describeFailure(now time.Duration) (text string) {

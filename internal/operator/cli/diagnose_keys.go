@@ -196,7 +196,7 @@ func describeKeyRisk(risk *triage.KeyRisk) string {
 	case risk.Match == triage.MatchUnverified:
 		return "the tables are unverified, so it may be in a bad block: keep the other disks"
 	case risk.IsUnexamined && risk.Match == triage.MatchPartition:
-		return "its server sent no evidence in time, so it may be in a lost block: diagnose again"
+		return "its partition lacks the evidence of a node, so the write may be lost: diagnose again"
 	case risk.PrecedesRestore && risk.Match == triage.MatchReceipt:
 		return "the restored cluster lacks the write at " + triage.FormatPoint(*risk.Receipt)
 	case risk.PrecedesRestore && risk.Match == triage.MatchPartition:

@@ -15,6 +15,11 @@ func printTriage(output io.Writer, summary *triage.Summary, suggest suggester) {
 	printWaits(table, summary.Waits)
 	table.Flush()
 	switch {
+	case summary.SupersededCount > 0 && summary.BlockedCount == 0:
+		fmt.Fprintf(output, "Not serving: %s. Restore the quorum, which tells whether these nodes hold later writes: %s.\n",
+			formatCount(summary.ProvenCount+summary.SupersededCount, "partition"), formatList(summary.KeptDisks, maxListedRows))
+		printCauses(output, summary.Causes)
+		return
 	case summary.LacksQuorum && summary.BlockedCount == 0:
 		fmt.Fprintf(output, "Not serving: %s. The running nodes can prove every partition, so only the quorum is missing.\n",
 			formatCount(summary.ProvenCount, "partition"))

@@ -156,29 +156,11 @@ func decidePartition(record *model.Record, evidence []model.Evidence, names map[
 	for _, member := range record.WriteSet {
 		partition.WriteSet = append(partition.WriteSet, getNodeName(member.Node))
 	}
-	if absent := listAbsentMembers(record, decision.Survivors); decision.Loss == nil && len(absent) > 0 {
+	if absent := recovery.ListAbsentMembers(record, decision.Survivors); decision.Loss == nil && len(absent) > 0 {
 		partition.Verdict, partition.MayBeSuperseded, decision.WaitingFor = recovery.VerdictUnproven, true, absent
 	}
 	for _, id := range decision.WaitingFor {
 		partition.WaitingFor = append(partition.WaitingFor, getNodeName(id))
 	}
 	return partition
-}
-
-// listAbsentMembers returns, in order, the nodes from which the partition may have continued after record, and whose copies are not
-// among survivors. One suffices for that, together with a new copy.
-func listAbsentMembers(record *model.Record, survivors []recovery.Survivor) (absent []model.NodeID) {
-	members := slices.Clone(record.WriteSet)
-	for _, holder := range record.Copies {
-		if record.Sealed && (holder.Role == model.RoleReader || holder.Role == model.RoleAssembler) {
-			members = append(members, holder.GetMember())
-		}
-	}
-	for _, member := range members {
-		if !slices.ContainsFunc(survivors, func(survivor recovery.Survivor) bool { return survivor.Member == member }) {
-			absent = append(absent, member.Node)
-		}
-	}
-	slices.Sort(absent)
-	return slices.Compact(absent)
 }

@@ -25,6 +25,7 @@ var (
 	causeNoCopy        = Cause{"no_copy", recovery.VerdictUnproven, "no copy is reachable"}
 	causeApproved      = Cause{"approval_pending", recovery.VerdictDamaged, "approved blocks answer DAMAGED; until their deletion, a returning copy may repair them"}
 	causeSuspended     = Cause{"forced_rebuild", recovery.VerdictUnproven, "the metadata rebuild was forced; with the unheard nodes, `salvor meta rebuild` may prove them"}
+	causeSuperseded    = Cause{"may_be_superseded", recovery.VerdictUnproven, "complete, unless a node that is down has continued alone; a metadata quorum tells"}
 	causeLocalError    = Cause{"local_error", recovery.VerdictProven, "nothing is lost; a local error keeps every reachable copy from serving"}
 	causeAwaitsResume  = Cause{"awaits_resume", recovery.VerdictProven, "nothing is lost; they need the archive, and wait for `salvor rebuild resume`"}
 	causeEmptyNoCopy   = Cause{"empty_no_copy", recovery.VerdictProven, "the partition is empty, and none of its nodes is up"}
@@ -36,7 +37,8 @@ var (
 // causesBySeverity is the order of a summary's causes.
 var causesBySeverity = []Cause{
 	causeContradicted, causeLostBlock, causeDamagedEntry, causeApproved, causeSuspended, causeShortLog, causeMissingCopy, causeNoWitness,
-	causeLoneWitness, causeNoCopy, causeEmptyNoCopy, causeLocalError, causeAwaitsResume, causeAwaitsQuorum, causeAwaitsRecover, causeFailingOver,
+	causeLoneWitness, causeNoCopy, causeSuperseded, causeEmptyNoCopy, causeLocalError,
+	causeAwaitsResume, causeAwaitsQuorum, causeAwaitsRecover, causeFailingOver,
 }
 
 // classifyPartition returns a partition's cause, and how many nodes of its WaitingFor must return to remove

@@ -155,7 +155,7 @@ func (x LossIndex) AddUnexaminedPartitions(diagnosis *api.Diagnosis, partitions 
 	for index := range diagnosis.Partitions {
 		diagnosed := &diagnosis.Partitions[index]
 		isDiagnosed[diagnosed.ID] = true
-		if slices.ContainsFunc(diagnosed.Survivors, isUnresponsive) {
+		if slices.ContainsFunc(diagnosed.Survivors, isUnresponsive) || len(diagnosed.MayHaveContinued) > 0 {
 			x[diagnosed.ID] = append(x[diagnosed.ID], indexedLoss{isUnexamined: true})
 		}
 	}

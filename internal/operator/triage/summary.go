@@ -16,6 +16,8 @@ type Summary struct {
 	// ProvenCount counts the listed partitions that risk no loss, and BlockedCount the others.
 	ProvenCount  int `json:"proven"`
 	BlockedCount int `json:"blocked"`
+	// SupersededCount counts those with MayHaveContinued, which need no node of a plan. The two counts above omit them.
+	SupersededCount int `json:"may_be_superseded,omitempty"`
 	// NeedsRecover is set if the proven partitions wait for `salvor recover`.
 	NeedsRecover bool `json:"needs_recover"`
 	// Nodes and Racks are alternative plans. Both assume that every node that is down lost power.
@@ -86,7 +88,9 @@ func Summarize(diagnosis *api.Diagnosis, nodes []api.NodeStatus, isRecoveryManua
 		partition := &diagnosis.Partitions[index]
 		summary.Unverified.AddReport(partition.Loss)
 		cause, requiredCount := classifyPartition(partition, isRecoveryManual)
-		if summary.LacksQuorum && requiredCount == 0 {
+		if len(partition.MayHaveContinued) > 0 && requiredCount == 0 {
+			cause = causeSuperseded
+		} else if summary.LacksQuorum && requiredCount == 0 {
 			cause = causeAwaitsQuorum
 		} else if requiredCount == 0 && IsBlockedByLocalErrors(diagnosis, partition.Survivors) {
 			cause = causeLocalError
@@ -97,7 +101,11 @@ func Summarize(diagnosis *api.Diagnosis, nodes []api.NodeStatus, isRecoveryManua
 		if counted.Count == 1 {
 			counted.Example = partition.ID
 		}
-		if requiredCount == 0 {
+		if cause == causeSuperseded {
+			summary.SupersededCount++
+			summary.KeptDisks = append(summary.KeptDisks, partition.MayHaveContinued...)
+			continue
+		} else if requiredCount == 0 {
 			summary.ProvenCount++
 			continue
 		}

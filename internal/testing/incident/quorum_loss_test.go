@@ -9,7 +9,9 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -39,11 +41,24 @@ func TestProvisionalDiagnosisPredictsTheLeadersAndHasNoToken(t *testing.T) {
 		s.Run(time.Second)
 		provisional := s.observeWithoutQuorum(hasMember).Diagnose(nil).Partitions
 		require.Len(s.t, provisional, s.Config.Partitions)
+		var predictedMembers [][]model.Member
+		for _, predicted := range provisional {
+			predictedMembers = append(predictedMembers, s.GetRecord(predicted.ID).WriteSet)
+		}
 
 		s.ElectLeader()
 		s.Run(3 * time.Second)
 		for _, predicted := range provisional {
 			actual := s.diagnosePartition(predicted.ID)
+			var down []string // Only a quorum, which the one simulated member is, shows that these have not continued alone.
+			for _, member := range predictedMembers[predicted.ID] {
+				if node := s.Nodes[member.Node]; !hasMember && !node.IsRunning() && actual.Verdict == recovery.VerdictProven {
+					down = append(down, getName(node))
+				}
+			}
+			if require.ElementsMatch(s.t, down, predicted.MayHaveContinued); len(down) > 0 {
+				actual.Verdict = recovery.VerdictUnproven
+			}
 			require.Equal(s.t, []any{actual.Verdict, actual.RecoveryPoint, actual.Survivors},
 				[]any{predicted.Verdict, predicted.RecoveryPoint, predicted.Survivors})
 			require.ElementsMatch(s.t, actual.WaitingFor, predicted.WaitingFor)
@@ -62,6 +77,27 @@ func TestProvisionalDiagnosisKnowsFromAMemberThatACopyIsStale(t *testing.T) {
 		diagnosis := s.observeWithoutQuorum(true).Diagnose(nil).Partitions[0]
 		require.Equal(s.t, recovery.VerdictUnproven, diagnosis.Verdict)
 		require.ElementsMatch(s.t, getNames(s.a, s.b), diagnosis.WaitingFor)
+	})
+}
+
+func TestProvisionalDiagnosisDoesNotProveACopyThatMayBeStale(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.stopNodes(s.c)
+		s.waitForWriteSet(s.a, s.b)
+		write := s.writeKey()
+		s.DeposeLeader(0)
+		s.cutPower(s.a, s.b)
+		s.c.Start()
+		s.Run(time.Second)
+		diagnosis := s.observeWithoutQuorum(false).Diagnose(nil)
+		diagnosis.Provisional = true
+		require.Equal(s.t, recovery.VerdictUnproven, diagnosis.Partitions[0].Verdict)
+		summary := triage.Summarize(&diagnosis, nil, false)
+		require.Zero(s.t, summary.ProvenCount)
+		require.ElementsMatch(s.t, getNames(s.a, s.b), summary.KeptDisks)
+		index := triage.NewLossIndex(&diagnosis, nil)
+		index.AddUnexaminedPartitions(&diagnosis, nil)
+		require.True(s.t, index.AssessKey(triage.KeyQuery{Key: api.Text(write.Key)}).AtRisk)
 	})
 }
 
