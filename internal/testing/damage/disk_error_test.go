@@ -104,6 +104,9 @@ func TestFullDiskLeavesTheWriteSetAndRejoins(t *testing.T) {
 		r := startBusyCluster(t, index, writeSetSize)
 		victim := r.pickMember(role)
 		victim.Disk.SetFreeBytes(new(r.random.Int64N(128 << 10)))
+		if writeSetSize < model.ReplicaCount {
+			victim.Disk.OverstateFreeBytes(1 << 20) // The partition would otherwise refuse values before the disk is full.
+		}
 		if cutsPower {
 			r.requireSavedWrites(victim)
 		} else {

@@ -135,6 +135,13 @@ func (d *Disk) SetFreeBytes(freeBytes *int64) {
 	mustSucceed(d.run.quota.setCapacity(d.getDevice(), capacityBytes))
 }
 
+// OverstateFreeBytes makes the current run see size more free bytes than SetFreeBytes permits, as under a user's quota.
+func (d *Disk) OverstateFreeBytes(size int64) {
+	d.run.quota.mutex.Lock()
+	defer d.run.quota.mutex.Unlock()
+	d.run.quota.overstatedBytes = size
+}
+
 // HasReturnedNoSpace reports whether the current run has got ENOSPC for the top-level file name, or for a file below that directory.
 func (d *Disk) HasReturnedNoSpace(name string) bool {
 	_, found := d.run.noSpaceNames.Load(name)

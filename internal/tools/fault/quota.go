@@ -12,6 +12,8 @@ const unlimitedCapacity = math.MaxInt64 / 2
 type quota struct {
 	mutex     sync.Mutex
 	freeBytes int64 // negative if the files exceed the capacity
+	// overstatedBytes is added to the reported free space.
+	overstatedBytes int64
 }
 
 func (q *quota) setCapacity(d device, capacityBytes int64) (err error) {
@@ -49,5 +51,5 @@ func (f *faultFS) GetFreeBytes() (int64, error) {
 	freeBytes, err := f.device.GetFreeBytes()
 	f.quota.mutex.Lock()
 	defer f.quota.mutex.Unlock()
-	return min(freeBytes, max(f.quota.freeBytes, 0)), err
+	return min(freeBytes, max(f.quota.freeBytes, 0)+f.quota.overstatedBytes), err
 }
