@@ -28,5 +28,5 @@ Each of the two entries restarts the leader's components. A fence of the former 
 **Cost.** The raise delays renewals and failovers like two elections. While a promise is known and no quorum runs, a single replica serves no reads; before, the service halted. A repeated rebuild
 after an approval proved nothing if the forced one had missed an election, until [row 3104](row-3104-force-ignores-returned-copies.md).
 
-**What remains.** The service still halts if an interrupted rebuild has fenced a quorum, which may belong to a service that has confirmed entries. The entries of an abandoned rebuild have [their own rule](row-2402-entry-of-an-abandoned-rebuild.md).
+**What remained** until [disputes](row-2402-dispute-instead-of-a-halt.md). The service still halted if an interrupted rebuild has fenced a quorum, which may belong to a service that has confirmed entries. The entries of an abandoned rebuild have [their own rule](row-2402-entry-of-an-abandoned-rebuild.md).
 `meta rebuild` ends that halt, [if need be with `--keep`](row-3102-abandoned-rebuild-displaces-a-proof.md). A foreign directory that was written below cluster version 5 has no owner, and cannot be told from the node's own.

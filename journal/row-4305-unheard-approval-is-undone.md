@@ -1,14 +1,25 @@
-# Row 4305: a write returns after a rebuild that hears of no approval (open)
+# Row 4305: a write returns after a rebuild that hears of no approval
 
 **Found by** seed 987 of the rollback schedules, which CI does not run. An approval restarted a partition empty while only one node was registered, and that node served a key as absent. It was then
-wiped, and the metadata was lost again. The forced rebuild kept the intact copy of another node, so the key had its acknowledged value again. No acknowledged write is lost, and the first report names the write.
+wiped, and the metadata was lost again. The rebuild kept the intact copy of another node, so the key had its acknowledged value again. No acknowledged write is lost, and the first report names the write.
 
-**Cause.** Only that node and the members had the approval. The other disks equal those of a cluster in which nobody approved anything, and in which their writes must be kept.
+**Cause.** A lone reader serves under unconfirmed entries. That is harmless for a proven seal, which every rebuild reaches again, and not for an approval. From nine nodes a proof tolerates an unheard
+node, so even a **proven** rebuild undid an approval that only its reader held.
 
-**No fix exists** for a forced rebuild: every holder of even a confirmed approval may be unheard.
+**Fix.** A node learns of an approval only once every proof hears that node or a holder (`meta/commit/approvals.go`). `recover` refuses the approval while too few nodes run. If they fail before
+they have stored it, the leader withholds its assignments. The state has the newest such approval, so that later leaders do the same, and do not wait again for one that was held.
 
-**A proven rebuild** does the same from nine nodes, if the approval was never confirmed and its lone reader is unheard. Refusing reads until the confirmation would fix that case. It was not done, because
-a partition with one live replica must serve reads, also when too few nodes run to confirm anything.
+| Option | Result |
+| --- | --- |
+| Serve only confirmed approvals | The lone survivor of three nodes would serve no read, against the brief |
+| Withhold the reader's role in the planner | It misses the approval of a block, which a running server applies |
+| Apply no approval without holders | The blocked entries include the registrations of the returning nodes |
+| Only refuse the command | It leaves the failure between the check and the commit |
 
-**Test.** `TestRebuildThatHearsOfNoApprovalKeepsItsLostWrites` marks both. The history checker has no exception for it, so seed 987 failed on the build that was examined.
-In 10,000 schedules on a later build, only seed 3501 failed, in which both holders of a confirmed approval were wiped.
+**Cost.** None up to eight nodes. From nine, an approval needs one running node fewer than the confirmation quorum, and two racks under a rack cap. Below cluster version 5 only the refusal applies.
+
+**What remains: a forced rebuild.** It may hear no holder, and in seed 3501 both holders of a confirmed approval and all members were wiped. The remaining disks then equal those of a cluster whose other
+nodes were destroyed before any approval. That cluster must keep the write, and a rebuild that starts each partition empty would lose it. So no fix exists. The forced rebuild needs an approval of its
+own, whose open report covers everything after the kept copy, and the earlier approval is part of that, like a delete. The history checker has no exception for it, so seed 3501 still fails.
+
+**Tests.** `TestProvenRebuildUndoesNoApproval` and `TestApprovalOfOneHolderIsNotServed`. `TestForcedRebuildCannotTellWhetherALostDiskHadAnApproval` runs both executions of the remainder, and marks it.

@@ -49,7 +49,7 @@ func (l *Leader) HandleNodeMessage(connection leadership.Connection, message wir
 			l.operations.CollectReply(message.ID, session.GetNode(), message)
 		}
 	case *wire.TaskReply:
-		if message.Lineage != nil {
+		if message.Dump != nil {
 			l.registrar.FinishDiskCheck(connection, message)
 		} else if isRegistered {
 			l.operations.CollectReply(message.ID, session.GetNode(), message)

@@ -2,7 +2,7 @@ package model
 
 import "slices"
 
-//msgp:vartuple Identity EpochRuns
+//msgp:vartuple Identity EpochRuns RunEnd
 
 // Identity binds a data directory to a node and to its registration (I5).
 type Identity struct {
@@ -49,6 +49,15 @@ type Identity struct {
 	EpochRuns []EpochRuns
 	// IsReadOnly is set if Run could not read its log, and so has no LastRunEnd. It needs ReadOnlyRunVersion.
 	IsReadOnly bool
+	// RunEnds has the ends of the runs before LastRun, from the one that preceded the disk's unconfirmed metadata entries. A log without those
+	// entries may still name such a run as the registered one. It is empty while the disk has none, and needs IntactForeignDiskVersion.
+	RunEnds []RunEnd
+}
+
+// RunEnd is the LSN at which the start of the next run found the records of Run to end.
+type RunEnd struct {
+	Run RunID
+	LSN uint64
 }
 
 // EpochRuns lists consecutive runs of a disk, oldest first, up to the first that has started after it accepted Epoch. They include

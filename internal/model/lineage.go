@@ -184,6 +184,17 @@ func (l *Lineage) Contains(revision Revision) bool {
 // ContainsBallot reports whether ballot is within the committed ballots of a leadership.
 func (l *Lineage) ContainsBallot(ballot Ballot) bool { return l.ListBallotRanges().Contains(ballot) }
 
+// ContainsCopy reports whether a copy that has applied record is of the history of l. A suspended record changes no copy, so one
+// of another branch counts if its source, whose ballot it has, is of l. Two branches before LineageVersion issue the same ballots.
+func (l *Lineage) ContainsCopy(record *Record) bool {
+	if l.Contains(record.Revision) {
+		return true
+	}
+	first := l.GetLeadership(0)
+	return record.IsSuspended() && !record.Sealed && record.Adopted == nil && record.ReportStart == 0 &&
+		(first.Kind != LeadershipUnrecorded || record.Ballot > first.LastBallot) && l.ContainsBallot(record.Ballot)
+}
+
 // MayHaveIssued reports whether a leadership may have issued ballot, committed or not.
 func (l *Lineage) MayHaveIssued(ballot Ballot) bool {
 	for index := l.GetLength() - 1; index >= 0; index-- {

@@ -148,6 +148,11 @@ func (r *Roster) PermitsProof(unheard []string) bool {
 	return !slices.ContainsFunc(r.ListSets(), func(set *QuorumSet) bool { return set.GetWeight(unheard) > set.Quorum-MinQuorum })
 }
 
+// MayOmit reports whether a proof under one of the sets tolerates that all the distinct names in holders are unheard.
+func (r *Roster) MayOmit(holders []string) bool {
+	return slices.ContainsFunc(r.ListSets(), func(set *QuorumSet) bool { return set.GetWeight(holders) <= set.Quorum-MinQuorum })
+}
+
 // QuorumSize is the setting confirmation_quorum. 0 derives the quorum from the number of nodes.
 type QuorumSize uint16
 

@@ -98,6 +98,12 @@ const (
 	SignedRevocationVersion ClusterVersion = 5
 	// SlowThresholdVersion permits Settings.SlowRequestThreshold.
 	SlowThresholdVersion ClusterVersion = 5
+	// IntactForeignDiskVersion permits Identity.RunEnds, and lets a disk keep its generation after entries that changed none of its copies.
+	IntactForeignDiskVersion ClusterVersion = 5
+	// StoredDisputeVersion permits the metadata's list of the nodes that have accepted a higher service epoch.
+	StoredDisputeVersion ClusterVersion = 5
+	// HeldApprovalVersion permits the metadata's revision of the newest approval that a proof could omit.
+	HeldApprovalVersion ClusterVersion = 5
 	// ProvenHistoryVersion permits the metadata's copy of a forced rebuild's definition, and a history in the change of a record.
 	ProvenHistoryVersion ClusterVersion = 5
 	// HeldLogOwnerVersion permits wire.HoldRequest.Origin, and with it the owner in a holder's catalog.

@@ -14,7 +14,7 @@ func (n *Node) createDump() *wire.RecordDump {
 	dump.Lineage, dump.HighestBallot = *n.lineage.Get(), n.getHighestBallot()
 	dump.StoredLastRun, dump.StoredLastRunEnd, dump.Marks = stored.LastRun, stored.LastRunEnd, n.heldMarks.ListUsableMarks()
 	if !n.mayLackRecords() {
-		dump.Runs, dump.EpochRuns = current.ListRuns(), current.EpochRuns
+		dump.Runs, dump.EpochRuns, dump.RunEnds = current.ListRuns(), current.EpochRuns, current.RunEnds
 	}
 	return dump
 }

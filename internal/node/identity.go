@@ -112,6 +112,16 @@ func addEpochRuns(known []model.EpochRuns, identity *model.Identity) []model.Epo
 	return known[max(0, len(known)-maxEpochCount):]
 }
 
+// addRunEnds sets identity.RunEnds, if identity continues stored.
+func addRunEnds(identity, stored *model.Identity) {
+	if identity.LastRun == 0 || !identity.Definition.HasVersion(model.IntactForeignDiskVersion) {
+		return
+	}
+	if identity.RunEnds = stored.RunEnds; stored.LastRun != 0 && stored.LastRunEnd != 0 && len(stored.RunEnds) < model.MaxEarlierRunCount {
+		identity.RunEnds = append(slices.Clip(stored.RunEnds), model.RunEnd{Run: stored.LastRun, LSN: stored.LastRunEnd})
+	}
+}
+
 // recordKnownEnd stores in identity that the complete log of stored reaches endLSN. It never lowers the end of a run.
 func recordKnownEnd(identity, stored *model.Identity, endLSN uint64) {
 	identity.ShortRun, identity.ShortLSN = getLoggedRun(stored, endLSN), endLSN

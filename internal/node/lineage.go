@@ -172,7 +172,7 @@ func (n *Node) followLineage(assignment *wire.Assignment) bool {
 // isOutsideLineage reports whether the record of r is of a branch that a rebuild has omitted.
 func (n *Node) isOutsideLineage(r *replica.Replica) bool {
 	record, lineage := r.GetRecord(), n.lineage.Get()
-	return record != nil && lineage.GetEpoch().IsAfter(record.Revision.Epoch) && !lineage.Contains(record.Revision)
+	return record != nil && lineage.GetEpoch().IsAfter(record.Revision.Epoch) && !lineage.ContainsCopy(record)
 }
 
 // admitRecord reports whether r may apply record. A foreign copy stays as it is until the loss of a forced rebuild is approved,

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -90,11 +91,11 @@ func (n *Node) getRequestedIdentity() *model.Identity {
 	return &n.identity.current
 }
 
-// handleRefusal ends the run. If the run that this disk continues is alive, the disk is a copy that lacks that run's
+// handleRefusal ends the run. If a run that this disk continues is alive, the disk is a copy that lacks that run's
 // later writes, so it first gives up its continuity.
 func (n *Node) handleRefusal(reply *wire.Registered) {
 	exit := func() { n.exitRun(fmt.Errorf("the metadata service refused this run: %s", reply.Refusal)) }
-	if reply.Current == 0 || reply.Current != n.getRequestedIdentity().LastRun {
+	if requested := n.getRequestedIdentity(); reply.Current == 0 || reply.Current != requested.LastRun && !slices.Contains(requested.EarlierRuns, reply.Current) {
 		exit()
 		return
 	}

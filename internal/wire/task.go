@@ -137,6 +137,8 @@ type RecordDump struct {
 	Marks []model.RemoteMark
 	// EpochRuns has earlier runs that the disk continues. It is empty if Runs is.
 	EpochRuns []model.EpochRuns
+	// RunEnds is as in model.Identity.
+	RunEnds []model.RunEnd
 }
 
 // TaskReply is the state of a Task.

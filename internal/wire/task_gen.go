@@ -181,8 +181,8 @@ func (z *QuarantineItem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -298,6 +298,14 @@ func (z *RecordDump) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.EpochRuns[za0004].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "EpochRuns", za0004)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RunEnds)))
+	for za0005 := range z.RunEnds {
+		o, err = z.RunEnds[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "RunEnds", za0005)
 			return
 		}
 	}
@@ -563,6 +571,27 @@ func (z *RecordDump) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RunEnds")
+			return
+		}
+		if cap(z.RunEnds) >= int(zb0006) {
+			z.RunEnds = (z.RunEnds)[:zb0006]
+		} else {
+			z.RunEnds = make([]model.RunEnd, zb0006)
+		}
+		for za0005 := range z.RunEnds {
+			bts, err = z.RunEnds[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RunEnds", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -601,6 +630,10 @@ func (z *RecordDump) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0004 := range z.EpochRuns {
 		s += z.EpochRuns[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.RunEnds {
+		s += z.RunEnds[za0005].Msgsize()
 	}
 	return
 }

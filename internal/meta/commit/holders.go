@@ -18,7 +18,9 @@ type registeredRun struct {
 }
 
 // mayUseHolders is false while the service may be a restored one, whose entries would be a second log for the next rebuild.
-func (p *Pipeline) mayUseHolders() bool { return !p.IsHalted() && !p.AwaitsContradiction() }
+func (p *Pipeline) mayUseHolders() bool {
+	return !p.IsHalted() && !p.AwaitsContradiction() && p.GetDisputeAlarm() == ""
+}
 
 // findRun looks ahead of the state. After a power cut, only the runs that an entry registers can confirm it.
 func (p *Pipeline) findRun(name string) registeredRun {
@@ -81,7 +83,7 @@ func (p *Pipeline) MayAssign(session *liveness.Session) bool {
 	if p.IsDisputed() {
 		return false
 	}
-	return p.IsConfirmed(p.State.Applied) ||
+	return p.IsConfirmed(p.State.Applied) || !p.mayOmitApproval(p.GetNodeName(session.GetNode())) &&
 		p.Now()-p.StartedAt >= leadership.SettleTimeout && p.tracker.MayAssign(p.GetNodeName(session.GetNode()), p.State.Applied)
 }
 
@@ -93,6 +95,9 @@ func (p *Pipeline) IsEpochHeld() bool {
 // ListUnconfirmedAlarms tells which nodes to start, if the cluster refuses writes for lack of holders. A provisional view,
 // which has the term 0, does not know the holders.
 func (p *Pipeline) ListUnconfirmedAlarms() []string {
+	if alarm := p.GetDisputeAlarm(); alarm != "" && !p.IsHalted() {
+		return []string{alarm}
+	}
 	required := p.tracker.ListRequiredNodes()
 	if p.Term == 0 || p.IsHalted() || p.IsConfirmed(p.State.Applied) || len(required) == 0 {
 		return nil

@@ -67,6 +67,9 @@ func (p *Pipeline) isLeaving(node model.NodeID) bool {
 func (p *Pipeline) addConfirmationFields() {
 	command := &p.proposals.Next
 	command.Confirmed = p.tail.GetConfirmed()
+	if !p.IsConfirmed(p.State.UnheldApproval) && !p.mayOmitApproval() {
+		command.HeldApproval = new(p.State.UnheldApproval)
+	}
 	if command.StartsEpoch() && command.Rebuild == nil && !command.Start.ChangesEpoch() {
 		command.Roster = &model.Roster{Current: p.newQuorumSet(p.definitions.GetNewest())}
 	}

@@ -72,6 +72,11 @@ func (t *Tracker) MayAssign(name string, revision model.Revision) bool {
 	return t.IsReleased(revision) && (found == nil || t.isOverflowing() || !t.isUsable(found) || t.holdsThrough(found, revision))
 }
 
+// ListHolders returns the nodes that are known to have synced the unconfirmed entries through revision.
+func (t *Tracker) ListHolders(revision model.Revision) []string {
+	return listNames(t.holders, func(h *holder) bool { return t.holdsThrough(h, revision) })
+}
+
 // IsEpochHeld reports whether a node is known to have a snapshot of the current epoch. A rebuild omits an epoch without one.
 func (t *Tracker) IsEpochHeld() bool {
 	return t.tail.confirmed != model.Revision{} || slices.ContainsFunc(t.holders, t.snapshot.isHeldBy)

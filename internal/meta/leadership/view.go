@@ -25,6 +25,8 @@ type View struct {
 	settled, halted bool
 	// disputed is set while a node has accepted the epoch of a rebuild that may have replaced the service.
 	disputed bool
+	// disputeAlarm is empty unless the leader cannot pass that epoch.
+	disputeAlarm string
 }
 
 // NewView begins the leadership of term. stamp is random.
@@ -48,6 +50,10 @@ func (v *View) MarkHalted()  { v.halted = true }
 
 func (v *View) IsDisputed() bool          { return v.disputed }
 func (v *View) SetDisputed(disputed bool) { v.disputed = disputed }
+
+// GetDisputeAlarm returns why the leader cannot pass a higher epoch, or "". Until it can, it has no entry confirmed, and permits a rebuild.
+func (v *View) GetDisputeAlarm() string      { return v.disputeAlarm }
+func (v *View) SetDisputeAlarm(alarm string) { v.disputeAlarm = alarm }
 
 // MayBeRolledBack reports whether the service may be a restored or a replaced one.
 func (v *View) MayBeRolledBack() bool { return v.halted || v.disputed || v.AwaitsContradiction() }

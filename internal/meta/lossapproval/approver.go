@@ -130,6 +130,9 @@ func (a *Approver) Approve(partition model.PartitionID, token, operator string, 
 		case !a.commits.IsEpochHeld():
 			refuse(errors.New("no node has stored the last `meta rebuild`, so another rebuild could omit this approval; " +
 				"`salvor status` names the nodes to start or repair"))
+		case !a.commits.CanHoldApproval():
+			refuse(errors.New("too few nodes can store the approval, so a proven `meta rebuild` without them could undo it; " +
+				"`salvor status` names the nodes to start or repair"))
 		case !matchesToken(loss, token) && len(silent)+len(findings[0].SilentHolders) > 0:
 			refuse(leadership.WaitError(fmt.Sprintf("the nodes %v sent no evidence", a.GetNodeNames(slices.Concat(silent, findings[0].SilentHolders)))))
 		case !matchesToken(loss, token) && a.surveyor.NeedsArchive(&findings[0]) && a.surveyor.IsArchiveReadPending(&findings[0]) && a.nodes.MayHaveLiveNode():

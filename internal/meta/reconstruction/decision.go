@@ -85,7 +85,7 @@ func (e *evidence) decide(epoch model.ServiceEpoch) (*Decision, error) {
 	}
 	state := command.Rebuild
 	state.TermOffset, state.Leaderships, state.Rollback = max(e.getHighestTerm(), state.Lineage.Last.Term), nil, ""
-	state.Time = max(state.Time, e.State.Time)
+	state.Time, state.Disputes = max(state.Time, e.State.Time), nil
 	for _, held := range e.disks {
 		state.Time = max(state.Time, held.ClusterTime)
 	}

@@ -9,20 +9,24 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// Only this is evidence that the log has lost entries, and halts the service:
+// The service halts only on evidence that its log lacks a committed entry. findRollback decides that, and nothing else does:
 //
-//   - A disk has an entry that a service has committed, that the log lacks, and on which a write may depend: it is known to be
-//     confirmed, or is not of an earlier epoch. A forced rebuild whose reports cover its branch excuses it, unless its epoch is higher.
-//     The entries of a higher epoch must be confirmed, or unconfirmed_epochs.go must fail to show that they are not.
-//   - The nodes that have accepted a higher epoch are a confirmation quorum, or the others are none. Fewer only dispute the log.
+//   - A disk has an entry outside the log that is known to be confirmed, or that is not of an earlier epoch. A forced rebuild whose
+//     reports cover its branch excuses it, unless its epoch is higher.
+//   - The entries of a forced rebuild above the log's epoch count only if they are known to be confirmed. The revision that the rebuild
+//     has continued counts in their place.
+//   - A log without a roster cannot raise its epoch, and is empty or precedes model.LineageVersion. Any higher epoch counts.
 //
-// An entry that this leader has committed and not applied is in the log. A disk of another bootstrap is refused, and not compared.
+// Any other higher epoch only disputes the log (promises.go). An entry that this leader has committed and not applied is in the log.
+// A disk of another bootstrap is refused, and not compared.
 
 // diskCheck compares the log with a disk that has revisions outside the lineage.
 type diskCheck struct {
 	connection uint64
 	disk       model.DiskRevisions
 	taskID     uint64
+	// foreign is nil until the disk has answered.
+	foreign *foreignDisk
 	// repeatMessage handles the message that awaits the disk's lineage. It is nil once the disk has passed.
 	repeatMessage func()
 }
@@ -47,19 +51,13 @@ func (r *Registrar) checkDisk(connection leadership.Connection, disk model.DiskR
 	}
 	accepted := disk.Epoch
 	disk.Epoch = disk.GetEntryEpoch()
-	switch {
-	case r.IsHalted():
+	if r.IsHalted() {
 		return false
-	case disk.Epoch.IsAfter(lineage.GetEpoch()) && (r.State.Roster == nil || disk.Confirmed.Epoch.IsAfter(lineage.GetEpoch())):
-		r.haltService(connection.Name, &model.LogContradiction{HigherEpoch: disk.Epoch})
+	} else if found := r.findRollback(disk, accepted, nil); found != nil {
+		r.haltService(connection.Name, found)
 		return false
-	case lineage.IsEmpty() && !accepted.IsZero():
-		r.haltService(connection.Name, &model.LogContradiction{HigherEpoch: accepted})
-		return false
-	case lineage.IsEmpty() && !r.State.Contains(disk.Newest):
-		r.haltService(connection.Name, &model.LogContradiction{Missing: disk.Newest})
-		return false
-	case lineage.IsEmpty() || lineage.ContainsDisk(disk):
+	} else if lineage.IsEmpty() || lineage.ContainsDisk(disk) {
+		delete(r.diskChecks, connection.Name)
 		return r.notePromise(connection.Name, accepted, disk.Epoch)
 	}
 	check := r.diskChecks[connection.Name]
@@ -70,25 +68,42 @@ func (r *Registrar) checkDisk(connection leadership.Connection, disk model.DiskR
 		return r.notePromise(connection.Name, accepted, disk.Epoch)
 	}
 	check.repeatMessage = repeatMessage
-	r.Driver.SendNode(connection.ID, &wire.Task{ID: check.taskID, Kind: wire.TaskReadLineage})
+	r.Driver.SendNode(connection.ID, &wire.Task{ID: check.taskID, Kind: wire.TaskDumpRecords, Name: wire.DumpWithLineage})
 	return false
 }
 
-// FinishDiskCheck takes the answer to a wire.TaskReadLineage.
+// findRollback returns the evidence on disk that the log lacks an entry, or nil. accepted is the highest epoch that its node has accepted.
+// Without diskLineage, it omits the evidence that needs that.
+func (r *Registrar) findRollback(disk model.DiskRevisions, accepted model.ServiceEpoch, diskLineage *model.Lineage) *model.LogContradiction {
+	switch lineage := &r.State.Lineage; {
+	case disk.Epoch.IsAfter(lineage.GetEpoch()) && (r.State.Roster == nil || disk.Confirmed.Epoch.IsAfter(lineage.GetEpoch())):
+		return &model.LogContradiction{HigherEpoch: disk.Epoch}
+	case lineage.IsEmpty() && !accepted.IsZero():
+		return &model.LogContradiction{HigherEpoch: accepted}
+	case lineage.IsEmpty() && !r.State.Contains(disk.Newest):
+		return &model.LogContradiction{Missing: disk.Newest}
+	case diskLineage == nil:
+		return nil
+	default:
+		return lineage.FindContradiction(omitUnconfirmedEpoch(disk, diskLineage, lineage.GetEpoch()), diskLineage)
+	}
+}
+
+// FinishDiskCheck takes a reply that has a dump.
 func (r *Registrar) FinishDiskCheck(connection leadership.Connection, reply *wire.TaskReply) {
 	check := r.diskChecks[connection.Name]
 	if r.IsHalted() || check == nil || check.taskID != reply.ID || check.repeatMessage == nil {
 		return
 	}
-	if reply.Lineage.GetEpoch() != check.disk.LineageEnd.Epoch {
+	if reply.Dump.Lineage.GetEpoch() != check.disk.LineageEnd.Epoch {
 		return // The message is outdated: the node has since replaced the lineage that showed its fork.
 	}
-	if found := r.State.Lineage.FindContradiction(omitUnconfirmedEpoch(check.disk, reply.Lineage, r.State.Lineage.GetEpoch()), reply.Lineage); found != nil {
+	if found := r.findRollback(check.disk, check.disk.Epoch, &reply.Dump.Lineage); found != nil {
 		r.haltService(connection.Name, found)
 		return
 	}
 	repeatMessage := check.repeatMessage
-	check.repeatMessage = nil
+	check.repeatMessage, check.foreign = nil, newForeignDisk(reply.Dump, &r.State.Lineage)
 	repeatMessage()
 }
 
@@ -110,10 +125,10 @@ func (r *Registrar) hasForeignRun(node model.NodeID, disk model.DiskRevisions) b
 	return !r.State.Contains(disk.Newest) && (registeredWith == nil || *registeredWith != disk.Newest)
 }
 
-// markForeignDisk makes request start a new generation if its disk has applied a revision outside the lineage. That entry may have
-// removed or replaced any copy.
+// markForeignDisk makes request start a new generation if its disk has applied a revision outside the lineage, and that entry may
+// have removed or replaced a copy.
 func (r *Registrar) markForeignDisk(request *wire.Register, disk model.DiskRevisions) {
-	if !r.State.Contains(disk.Newest) {
+	if !r.State.Contains(disk.Newest) && !r.continueRegisteredRun(request, disk) {
 		request.LastRun, request.FollowsStop, request.ForeignRevision = 0, false, &disk.Newest
 	}
 }

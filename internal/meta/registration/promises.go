@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -15,17 +16,22 @@ import (
 //
 //  1. The first reserves the next epoch. Once it is confirmed, no earlier proof exists, and every later one takes a higher epoch.
 //  2. The second starts the reserved epoch, which the node accepts.
+//
+// While it cannot pass the epoch, the leader has no entry confirmed, since that would be a second branch. It stores the promises,
+// so that its successors assign nothing either. The dispute ends once its cause has, or with `salvor meta rebuild`.
 
 // notePromise records the highest epoch that the named node has accepted, and reports whether the node accepts this service.
 // entryEpoch is the highest epoch of which its disk has an entry.
 func (r *Registrar) notePromise(name string, epoch, entryEpoch model.ServiceEpoch) (isAccepted bool) {
 	r.noteUnconfirmedEpoch(name, entryEpoch)
-	if isAccepted = !epoch.IsAfter(r.State.Lineage.GetEpoch()); isAccepted {
+	isAccepted = !epoch.IsAfter(r.State.Lineage.GetEpoch())
+	if isAccepted && r.disputeKinds[name] == metastate.DisputePromise {
 		delete(r.promises, name)
-	} else if r.promises[name] != epoch {
+	} else if !isAccepted && r.promises[name] != epoch {
 		r.promises[name] = epoch
 		r.raiseRefusalAlarm(name, fmt.Sprintf("the node has accepted service epoch %v for a `salvor meta rebuild` that may have replaced these members; "+
 			"no node gets a lease until a confirmation quorum of the other nodes runs. If other members are in service, stop these", epoch))
+		r.updateDispute()
 	}
 	r.SetDisputed(len(r.promises) > 0)
 	return isAccepted
@@ -37,17 +43,78 @@ func (r *Registrar) isFenced() bool {
 	return r.State.Roster.IsConfirmedBy(slices.Collect(maps.Keys(r.promises))) || !r.State.Roster.IsConfirmedBy(others)
 }
 
-// AdvanceEpoch proposes the next step toward an epoch above the promises, or halts a fenced service.
+// loadDisputes takes the promises that earlier leaders have stored.
+func (r *Registrar) loadDisputes() {
+	r.disputes = r.State.Disputes
+	for _, stored := range r.disputes {
+		if !stored.Epoch.IsAfter(r.State.Lineage.GetEpoch()) {
+			continue
+		}
+		if r.promises[stored.Name] = stored.Epoch; stored.Kind != metastate.DisputePromise {
+			r.unconfirmedSince[stored.Name], r.disputeKinds[stored.Name] = r.Now(), stored.Kind
+		}
+	}
+	r.SetDisputed(len(r.promises) > 0)
+}
+
+// storeDisputes proposes the promises once the leader cannot pass them, and from then on their changes.
+func (r *Registrar) storeDisputes() {
+	if r.GetDisputeAlarm() == "" && len(r.disputes) == 0 || !r.State.Definition.HasVersion(model.StoredDisputeVersion) {
+		return
+	}
+	var disputes []metastate.Dispute
+	for _, name := range slices.Sorted(maps.Keys(r.promises)) {
+		disputes = append(disputes, metastate.Dispute{Name: name, Epoch: r.promises[name], Kind: r.disputeKinds[name]})
+	}
+	if !slices.Equal(disputes, r.disputes) {
+		r.disputes, r.proposals.Next.Disputes = disputes, &metastate.DisputeList{Disputes: disputes}
+	}
+}
+
+// updateDispute sets the alarm that tells why the leader cannot pass the promises, if so.
+func (r *Registrar) updateDispute() {
+	name, obstacle, timeout := r.findObstacle()
+	if obstacle == "" {
+		r.SetDisputeAlarm("")
+		return
+	}
+	// A successor could not learn of the dispute, and would serve without that node.
+	if !r.State.Definition.HasVersion(model.StoredDisputeVersion) && r.Now() >= r.unconfirmedSince[name]+timeout {
+		r.haltService(name, &model.LogContradiction{HigherEpoch: r.promises[name]})
+		r.proposals.Next.Rollback += "; " + obstacle
+		return
+	}
+	alarm := fmt.Sprintf("no node gets a lease, because %s has accepted service epoch %v of a `salvor meta rebuild` that may have replaced these "+
+		"members; %s. If other members are in service, stop these. Otherwise start every node, and run `salvor meta rebuild` if this alarm remains",
+		name, r.promises[name], obstacle)
+	if alarm != r.GetDisputeAlarm() {
+		r.Logger.Error("alarm", "text", alarm)
+	}
+	r.SetDisputeAlarm(alarm)
+}
+
+// findObstacle returns why the leader cannot pass the promise of the named node, or "". timeout is how long that may end by itself.
+func (r *Registrar) findObstacle() (name, obstacle string, timeout time.Duration) {
+	if len(r.promises) > 0 && r.isFenced() {
+		name = slices.Min(slices.Collect(maps.Keys(r.promises)))
+		return name, "the nodes with such an epoch are a confirmation quorum, or the others are none", 0
+	} else if len(r.unconfirmedSince) == 0 {
+		return "", "", 0
+	}
+	holders := slices.Sorted(maps.Keys(r.unconfirmedSince))
+	obstacle, timeout = r.checkUnconfirmedEpochs(holders)
+	return holders[0], obstacle, timeout
+}
+
+// AdvanceEpoch proposes the next step toward an epoch above the promises.
 func (r *Registrar) AdvanceEpoch() {
 	if r.IsHalted() || r.State.Roster == nil {
 		return
 	}
-	if len(r.promises) > 0 && r.isFenced() {
-		name := slices.Min(slices.Collect(maps.Keys(r.promises)))
-		r.haltService(name, &model.LogContradiction{HigherEpoch: r.promises[name]})
+	if r.updateDispute(); r.IsHalted() {
 		return
 	}
-	if !r.checkUnconfirmedEpochs() {
+	if r.storeDisputes(); r.GetDisputeAlarm() != "" {
 		return
 	}
 	reserved := r.State.Lineage.GetReservedEpoch()

@@ -17,6 +17,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/meta/partitions"
 	"github.com/pinecrest-freight/salvor/internal/meta/proposal"
 	"github.com/pinecrest-freight/salvor/internal/meta/rereplication"
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -47,6 +48,10 @@ type Registrar struct {
 	promises map[string]model.ServiceEpoch
 	// unconfirmedSince holds, for each node in promises that has an entry of such an epoch, when this leader learned of it.
 	unconfirmedSince map[string]time.Duration
+	// disputeKinds has the kind of each node in unconfirmedSince.
+	disputeKinds map[string]metastate.DisputeKind
+	// disputes is metastate.State.Disputes with the proposals so far.
+	disputes []metastate.Dispute
 }
 
 func NewRegistrar(
@@ -54,12 +59,14 @@ func NewRegistrar(
 	operations *operation.Runner, definitions *definition.Editor, commits *commit.Pipeline, marks *markholders.Tracker,
 	scheduler *rereplication.Scheduler, bootstrapper *bootstrap.Bootstrapper,
 ) *Registrar {
-	return &Registrar{
+	r := &Registrar{
 		View: view, proposals: proposals, nodes: nodes, outbox: outbox, partitions: partitions, operations: operations,
 		definitions: definitions, commits: commits, marks: marks, scheduler: scheduler, bootstrapper: bootstrapper,
 		diskChecks: map[string]*diskCheck{}, challenges: map[model.NodeID]challenge{}, refusalAlarms: map[model.NodeID]refusalAlarm{},
-		promises: map[string]model.ServiceEpoch{}, unconfirmedSince: map[string]time.Duration{},
+		promises: map[string]model.ServiceEpoch{}, unconfirmedSince: map[string]time.Duration{}, disputeKinds: map[string]metastate.DisputeKind{},
 	}
+	r.loadDisputes()
+	return r
 }
 
 // refusalAlarm tells, until expiresAt, why a process of a node was refused.

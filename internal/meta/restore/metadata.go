@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -72,11 +73,11 @@ func (n rebuildNetwork) GetConnections() map[string]uint64 { return n.leader.nod
 
 func (n rebuildNetwork) NewReplyID() uint64 { return n.leader.operations.NewReplyID() }
 
-// RestoreMetadata is `salvor meta rebuild`. It replaces a halted state with the log that the nodes hold. On a running service, it
-// repeats a forced rebuild for the partitions that await their approvals.
+// RestoreMetadata is `salvor meta rebuild`. It replaces a halted or disputed state with the log that the nodes hold. On a running
+// service, it repeats a forced rebuild for the partitions that await their approvals.
 func (m *MetadataRestorer) RestoreMetadata(request api.MetaRebuildRequest, done func(api.MetaRebuild, error)) {
 	refuse := func(err error) { done(api.MetaRebuild{}, err) }
-	switch isHalted := m.State.Rollback != ""; {
+	switch isHalted := m.getRebuildCause() != ""; {
 	case m.metadataRebuild != nil:
 		refuse(fmt.Errorf("another rebuild is running: %w", leadership.ErrNotLeader))
 	case !isHalted && request.WasHalted:
@@ -90,13 +91,25 @@ func (m *MetadataRestorer) RestoreMetadata(request api.MetaRebuildRequest, done 
 	}
 }
 
+// getRebuildCause returns why a rebuild replaces the state, or "".
+func (m *MetadataRestorer) getRebuildCause() string {
+	return cmp.Or(m.State.Rollback, m.GetDisputeAlarm())
+}
+
 func (m *MetadataRestorer) startMetadataRebuild(request api.MetaRebuildRequest, done func(api.MetaRebuild, error)) {
+	state, wasHalted, startedAt := m.State, m.getRebuildCause() != "", m.Driver.Now()
+	if wasHalted {
+		state = state.Clone()
+		state.Rollback = m.getRebuildCause()
+	}
 	rebuild := reconstruction.NewRebuild(&reconstruction.Input{
-		Request: request, State: m.State, Term: m.Term, Random: m.operations.NewReplyID(), PlacePartitions: bootstrap.PlacePartitions,
+		Request: request, State: state, Term: m.Term, Random: m.operations.NewReplyID(), PlacePartitions: bootstrap.PlacePartitions,
 		File: m.File, FileDefinition: leadership.NewImplicitDefinition(m.File, m.State),
 	}, rebuildNetwork{m.Driver, m}, m.Driver.Now())
 	m.metadataRebuild = &metadataRebuild{Rebuild: rebuild}
-	wasHalted, startedAt := m.State.Rollback != "", m.Driver.Now()
+	hadRollback := m.State.Rollback != ""
+	// isOutdated is set once the service has halted, or its dispute has begun or ended.
+	isOutdated := func() bool { return m.IsHalted() != hadRollback || (m.getRebuildCause() != "") != wasHalted }
 	var decision *reconstruction.Decision
 	var refusal error
 	m.operations.StartOperation(math.MaxInt64/2, &operation.Operation{ // Each step has its own timeout.
@@ -104,13 +117,13 @@ func (m *MetadataRestorer) startMetadataRebuild(request api.MetaRebuildRequest, 
 			if decision == nil && (wasHalted || m.mayAdvanceRepeatedRebuild(startedAt)) {
 				decision, refusal = rebuild.Advance(m.Now())
 			}
-			return refusal != nil || m.IsHalted() != wasHalted ||
+			return refusal != nil || isOutdated() ||
 				decision != nil && (request.DryRun || m.Now() >= planner.AddDrift(startedAt, decision.LeasePeriod))
 		},
 		Finish: func(err error) {
 			if errors.Is(refusal, reconstruction.ErrSuperseded) {
 				err = fmt.Errorf("%w: %w", refusal, leadership.ErrNotLeader)
-			} else if err = errors.Join(err, refusal); m.IsHalted() != wasHalted {
+			} else if err = errors.Join(err, refusal); isOutdated() {
 				err = leadership.ErrNotLeader
 			}
 			switch m.metadataRebuild = nil; {
@@ -140,9 +153,11 @@ func (m *MetadataRestorer) mayAdvanceRepeatedRebuild(startedAt time.Duration) bo
 }
 
 func (m *MetadataRestorer) proposeRebuiltState(rebuild *reconstruction.Rebuild, command *metastate.Command, resume func(*MetadataRestorer), done func(api.MetaRebuild, error)) {
+	m.MarkHalted() // A disputed leader must propose nothing else.
+	replaced := m.State.Applied.Epoch
 	m.proposals.Next, m.metadataRebuild = *command, &metadataRebuild{Rebuild: rebuild, resume: resume}
 	m.operations.StartOperation(api.MetaRebuildTimeout, &operation.Operation{Finish: func(error) {
-		if m.State.Rollback != "" {
+		if m.State.Applied.Epoch == replaced {
 			m.metadataRebuild.resume = func(*MetadataRestorer) {}
 			done(api.MetaRebuild{}, leadership.ErrNotLeader)
 		}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
@@ -65,5 +66,19 @@ func (s *State) applyConfirmation(command *Command) {
 	}
 	if command.Roster != nil {
 		s.Roster, s.RosterRevision, s.HolderRevision = command.Roster, s.Applied, s.Applied
+	}
+}
+
+// updateUnheldApproval follows applyConfirmation.
+func (s *State) updateUnheldApproval(command *Command) {
+	hasApproval := slices.ContainsFunc(command.Changes, func(change Change) bool { return change.Event != nil && change.Event.Kind == EventApproval })
+	switch {
+	case hasApproval && s.Definition.HasVersion(model.HeldApprovalVersion):
+		s.UnheldApproval = s.Applied
+	case s.UnheldApproval == model.Revision{}:
+	case command.Rebuild != nil: // Only the holders of the new epoch count.
+		s.UnheldApproval = s.Applied
+	case !s.UnheldApproval.IsAfter(command.Confirmed) || command.HeldApproval != nil && *command.HeldApproval == s.UnheldApproval:
+		s.UnheldApproval = model.Revision{} // An epoch that follows a reservation starts with every earlier entry confirmed.
 	}
 }

@@ -30,7 +30,7 @@ func DecodeVersioned(data []byte, value msgp.Unmarshaler) error {
 func (c *Command) IsEmpty() bool {
 	return c.Rollback == "" && c.Rebuild == nil && c.Start == nil && c.Policy == nil && c.Roster == nil && c.Definition == nil && len(c.Addresses)+len(c.Recommissions)+len(c.Zones) == 0 &&
 		len(c.Registrations)+len(c.Decommissions)+len(c.Drains)+len(c.Changes)+len(c.Limits)+len(c.Progress)+len(c.Holders) == 0 &&
-		len(c.Donations)+len(c.Silences) == 0 && c.Time == 0 && c.TrustedTime == nil
+		len(c.Donations)+len(c.Silences) == 0 && c.Time == 0 && c.TrustedTime == nil && c.Disputes == nil
 }
 
 // Clone returns a copy that later commands do not change.
@@ -88,6 +88,10 @@ func (s *State) applyCommand(revision model.Revision, command *Command, applyCha
 		s.TrustedTime, s.ClockJump = command.TrustedTime, command.ClockJump
 	}
 	s.applyConfirmation(command)
+	s.updateUnheldApproval(command)
+	if command.Disputes != nil {
+		s.Disputes = command.Disputes.Disputes
+	}
 	if command.Rebuild != nil {
 		s.stampAll()
 	}

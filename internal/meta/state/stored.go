@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false
 
-//msgp:vartuple ReturnedDisk PriorEvidence RunStart
+//msgp:vartuple ReturnedDisk PriorEvidence RunStart Dispute DisputeList
 //msgp:vartuple FormerDisk NodeRecord State Change LimitChange HolderChange EndedRun Command RebuildPolicy NodeZone
 //msgp:replace model.NodeID with:uint32
 //msgp:replace model.PartitionID with:uint32
@@ -142,6 +142,37 @@ type State struct {
 	// ClockJump is the unconfirmed jump ahead of the wall clocks at TrustedTime, which may be nil. Both need model.ClockJumpVersion.
 	ClockJump   time.Duration
 	TrustedTime *model.TrustedTime
+	// Disputes is sorted by name. It needs model.StoredDisputeVersion.
+	Disputes []Dispute
+	// UnheldApproval is the newest entry with an approval, unless it is known to be confirmed or held by more nodes than a proof may
+	// leave unheard. Otherwise it is zero. It needs model.HeldApprovalVersion.
+	UnheldApproval model.Revision
+}
+
+// Dispute is a node that has accepted the epoch of a rebuild, which the service has been unable to pass.
+type Dispute struct {
+	Name  string
+	Epoch model.ServiceEpoch
+	Kind  DisputeKind
+}
+
+// DisputeKind tells what the disk of a Dispute has of the epochs above the log's.
+type DisputeKind uint8
+
+const (
+	// DisputePromise has no entry.
+	DisputePromise DisputeKind = iota
+	// DisputeIntactDisk has had entries, and passing them costs it no copy.
+	DisputeIntactDisk
+	// DisputeChangedDisk has entries, and would start a new generation.
+	DisputeChangedDisk
+	// DisputeOtherSource has had entries, and does not show that a single rebuild of this log has made them.
+	DisputeOtherSource
+)
+
+// DisputeList replaces State.Disputes.
+type DisputeList struct {
+	Disputes []Dispute
 }
 
 // Change replaces the record whose epoch precedes Record's.
@@ -221,4 +252,7 @@ type Command struct {
 	// ClockJump and TrustedTime replace those of State if TrustedTime is not nil. Earlier programs have stored ClockJump with Time.
 	ClockJump   time.Duration
 	TrustedTime *model.TrustedTime
+	Disputes    *DisputeList
+	// HeldApproval, if it is State.UnheldApproval, ends that.
+	HeldApproval *model.Revision
 }

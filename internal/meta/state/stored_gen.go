@@ -211,8 +211,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 29
-	o = append(o, 0xdc, 0x0, 0x1d)
+	// array header, size 31
+	o = append(o, 0xdc, 0x0, 0x1f)
 	o = msgp.AppendUint64(o, z.Stamp)
 	o = msgp.AppendString(o, z.Rollback)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Registrations)))
@@ -398,6 +398,33 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.TrustedTime.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "TrustedTime")
+			return
+		}
+	}
+	if z.Disputes == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 1
+		o = append(o, 0x91)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Disputes.Disputes)))
+		for za0014 := range z.Disputes.Disputes {
+			// array header, size 3
+			o = append(o, 0x93)
+			o = msgp.AppendString(o, z.Disputes.Disputes[za0014].Name)
+			o, err = z.Disputes.Disputes[za0014].Epoch.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Disputes", "Disputes", za0014, "Epoch")
+				return
+			}
+			o = msgp.AppendUint8(o, uint8(z.Disputes.Disputes[za0014].Kind))
+		}
+	}
+	if z.HeldApproval == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.HeldApproval.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "HeldApproval")
 			return
 		}
 	}
@@ -952,6 +979,113 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Disputes = nil
+		} else {
+			if z.Disputes == nil {
+				z.Disputes = new(DisputeList)
+			}
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disputes")
+				return
+			}
+			for zb0020 > 0 {
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Disputes", "Disputes")
+					return
+				}
+				if cap(z.Disputes.Disputes) >= int(zb0021) {
+					z.Disputes.Disputes = (z.Disputes.Disputes)[:zb0021]
+				} else {
+					z.Disputes.Disputes = make([]Dispute, zb0021)
+				}
+				for za0014 := range z.Disputes.Disputes {
+					var zb0022 uint32
+					zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Disputes", "Disputes", za0014)
+						return
+					}
+					for zb0022 > 0 {
+						z.Disputes.Disputes[za0014].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Disputes", "Disputes", za0014, "Name")
+							return
+						}
+						if zb0022--; zb0022 == 0 {
+							break
+						}
+						bts, err = z.Disputes.Disputes[za0014].Epoch.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Disputes", "Disputes", za0014, "Epoch")
+							return
+						}
+						if zb0022--; zb0022 == 0 {
+							break
+						}
+						{
+							var zb0023 uint8
+							zb0023, bts, err = msgp.ReadUint8Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Disputes", "Disputes", za0014, "Kind")
+								return
+							}
+							z.Disputes.Disputes[za0014].Kind = DisputeKind(zb0023)
+						}
+						if zb0022--; zb0022 == 0 {
+							break
+						}
+						for ; zb0022 > 0; zb0022-- {
+							bts, err = model.SkipZeroField(bts)
+							if err != nil {
+								err = msgp.WrapError(err)
+								return
+							}
+						}
+					}
+				}
+				if zb0020--; zb0020 == 0 {
+					break
+				}
+				for ; zb0020 > 0; zb0020-- {
+					bts, err = model.SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.HeldApproval = nil
+		} else {
+			if z.HeldApproval == nil {
+				z.HeldApproval = new(model.Revision)
+			}
+			bts, err = z.HeldApproval.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HeldApproval")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1052,6 +1186,226 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.TrustedTime.Msgsize()
+	}
+	if z.Disputes == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.ArrayHeaderSize
+		for za0014 := range z.Disputes.Disputes {
+			s += 1 + msgp.StringPrefixSize + len(z.Disputes.Disputes[za0014].Name) + z.Disputes.Disputes[za0014].Epoch.Msgsize() + msgp.Uint8Size
+		}
+	}
+	if z.HeldApproval == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.HeldApproval.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Dispute) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Name)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Kind))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Dispute) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kind")
+				return
+			}
+			z.Kind = DisputeKind(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = model.SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Dispute) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.Epoch.Msgsize() + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z DisputeKind) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DisputeKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = DisputeKind(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z DisputeKind) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *DisputeList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Disputes)))
+	for za0001 := range z.Disputes {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Disputes[za0001].Name)
+		o, err = z.Disputes[za0001].Epoch.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Disputes", za0001, "Epoch")
+			return
+		}
+		o = msgp.AppendUint8(o, uint8(z.Disputes[za0001].Kind))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DisputeList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Disputes")
+			return
+		}
+		if cap(z.Disputes) >= int(zb0002) {
+			z.Disputes = (z.Disputes)[:zb0002]
+		} else {
+			z.Disputes = make([]Dispute, zb0002)
+		}
+		for za0001 := range z.Disputes {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disputes", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Disputes[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Disputes", za0001, "Name")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Disputes[za0001].Epoch.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Disputes", za0001, "Epoch")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				{
+					var zb0004 uint8
+					zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Disputes", za0001, "Kind")
+						return
+					}
+					z.Disputes[za0001].Kind = DisputeKind(zb0004)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = model.SkipZeroField(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = model.SkipZeroField(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DisputeList) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Disputes {
+		s += 1 + msgp.StringPrefixSize + len(z.Disputes[za0001].Name) + z.Disputes[za0001].Epoch.Msgsize() + msgp.Uint8Size
 	}
 	return
 }
@@ -2276,8 +2630,8 @@ func (z RunStart) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -2376,6 +2730,19 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "TrustedTime")
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Disputes)))
+	for za0004 := range z.Disputes {
+		o, err = z.Disputes[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Disputes", za0004)
+			return
+		}
+	}
+	o, err = z.UnheldApproval.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "UnheldApproval")
+		return
 	}
 	return
 }
@@ -2620,6 +2987,35 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Disputes")
+			return
+		}
+		if cap(z.Disputes) >= int(zb0006) {
+			z.Disputes = (z.Disputes)[:zb0006]
+		} else {
+			z.Disputes = make([]Dispute, zb0006)
+		}
+		for za0004 := range z.Disputes {
+			bts, err = z.Disputes[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disputes", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.UnheldApproval.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnheldApproval")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -2670,5 +3066,10 @@ func (z *State) Msgsize() (s int) {
 	} else {
 		s += z.TrustedTime.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Disputes {
+		s += z.Disputes[za0004].Msgsize()
+	}
+	s += z.UnheldApproval.Msgsize()
 	return
 }

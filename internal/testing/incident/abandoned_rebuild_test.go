@@ -1,12 +1,13 @@
 package incident
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -30,6 +31,29 @@ func (s *scenario) requireJoinWithoutAHalt(nodes ...*sim.Node) {
 	s.requireNever(2*s.Config.Settings.IsolationTimeout, "a halt", s.IsHalted)
 	require.Zero(s.t, s.restoreService())
 	require.Greater(s.t, s.GetState().Applied.Epoch.Number, uint32(2048))
+}
+
+// requireDispute requires that no node gets a lease and that the service does not halt, also after an election.
+func (s *scenario) requireDispute(cause string) {
+	s.t.Helper()
+	s.waitUntil("the service has stored a dispute", s.IsDisputed)
+	s.Run(2 * s.Config.Settings.Lease)
+	for range 2 {
+		s.requireNever(2*s.Config.Settings.IsolationTimeout, "a lease or a halt", func() bool {
+			return s.IsHalted() || slices.ContainsFunc(s.Nodes, (*sim.Node).HasLease)
+		})
+		require.Regexp(s.t, cause, s.listAlarms())
+		s.ElectLeader()
+	}
+	s.Run(time.Second)
+}
+
+// approveUnconfirmed has the node that an abandoned rebuild has heard apply an approval, which changes its copy.
+func (s *scenario) approveUnconfirmed() {
+	s.t.Helper()
+	_, err := s.Approve(0, s.diagnosePartition(0).Loss.Token)
+	require.NoError(s.t, err)
+	s.Run(time.Second)
 }
 
 func TestEntriesOfAnAbandonedRebuildHaltNothing(t *testing.T) {
@@ -57,9 +81,7 @@ func TestEntriesOfAnAbandonedRebuildHaltNothing(t *testing.T) {
 				}
 				original := s.abandonForcedRebuild(heard...)
 				if s.Filter = nil; variant.isApproved {
-					_, err := s.Approve(0, s.diagnosePartition(0).Loss.Token)
-					require.NoError(s.t, err)
-					s.Run(time.Second)
+					s.approveUnconfirmed()
 				}
 				if variant.isProven {
 					s.loseMetadata(heard...)
@@ -84,7 +106,9 @@ func TestEntriesOfAnAbandonedRebuildHaltNothing(t *testing.T) {
 
 // The disk of c is the same if late has confirmed the rebuild after c failed.
 func TestUnconfirmedEpochAwaitsEveryPossibleHolder(t *testing.T) {
-	runVariants(t, sim.Options{Nodes: 5}, map[string]bool{"returns": true, "stays down": false}, func(s *scenario, returns bool) {
+	type variant struct{ losesHolder, isRebuilt bool }
+	variants := map[string]variant{"returns": {}, "returns after a wipe of c": {losesHolder: true}, "stays down": {isRebuilt: true}}
+	runVariants(t, sim.Options{Nodes: 5}, variants, func(s *scenario, variant variant) {
 		s.dropReplica(s.c)
 		write, late := s.writeKey(), s.listNodesExcept(s.a, s.b, s.c)[0]
 		s.switchMetadata(s.abandonForcedRebuild(s.c))
@@ -93,15 +117,35 @@ func TestUnconfirmedEpochAwaitsEveryPossibleHolder(t *testing.T) {
 		s.a.Start()
 		s.b.Start()
 		s.listNodesExcept(s.a, s.b, s.c, late)[0].Start()
+		cause := getName(late) + " may have confirmed it, and did not answer"
 		s.requireNever(s.Config.Settings.IsolationTimeout/2, "a lease or a halt", func() bool { return s.a.HasLease() || s.IsHalted() })
-		require.Regexp(s.t, getName(late)+" may have confirmed it, and did not answer", s.listAlarms())
-		if !returns {
-			s.waitUntil("the service halts", s.IsHalted)
-			require.Contains(s.t, s.GetState().Rollback, getName(late)+" may have confirmed it")
-			return
+		s.requireDispute(cause)
+		s.c.Kill()
+		s.ElectLeader()
+		s.requireDispute(cause)
+		if variant.losesHolder {
+			s.c.Wipe()
 		}
-		s.requireJoinWithoutAHalt(late)
+		s.c.Start()
+		s.requireDispute(cause)
+		if variant.isRebuilt {
+			s.requireForcedRebuild(late)
+			s.restoreService(late)
+		} else {
+			s.requireJoinWithoutAHalt(late)
+		}
 		s.requireValues(write)
+	})
+}
+
+// The members of that version cannot decode a dispute, so a successor would serve without the node.
+func TestUnconfirmedEpochHaltsBeforeTheUpgrade(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 5, Version: model.LineageVersion}, func(s *scenario) {
+		s.dropReplica(s.c)
+		late := s.listNodesExcept(s.a, s.b, s.c)[0]
+		s.switchMetadata(s.abandonForcedRebuild(s.c))
+		s.haltMetadata(restoreVariant{}, late)
+		require.Contains(s.t, s.GetState().Rollback, getName(late)+" may have confirmed it")
 	})
 }
 
@@ -125,20 +169,33 @@ func TestUnconfirmedEpochHidesNoEarlierEntry(t *testing.T) {
 }
 
 // A new generation would send the only copy of the write to quarantine.
-func TestUnconfirmedEpochOfTheOnlyWitnessHalts(t *testing.T) {
-	runScript(t, sim.Options{Nodes: 4, Configure: disableMarks}, func(s *scenario) {
+func TestUnconfirmedEpochKeepsTheOnlyWitness(t *testing.T) {
+	runVariants(t, sim.Options{Nodes: 4, Configure: disableMarks}, map[string]bool{"intact": false, "approved": true}, func(s *scenario, isApproved bool) {
 		s.dropReplica(s.b)
 		write := s.writeKey()
 		original := s.abandonForcedRebuild(s.c)
+		if isApproved {
+			s.approveUnconfirmed()
+		}
 		s.a.Wipe()
 		s.switchMetadata(original, s.listNodesExcept(s.c)...)
 		s.c.Start()
-		require.True(s.t, s.RunUntil(2*s.Config.Settings.IsolationTimeout, s.IsHalted))
-		require.Contains(s.t, s.GetState().Rollback, "partition 0 may need its copy")
-		s.rebuildKeeping(s.c)
-		s.restoreService()
+		s.keepCopyOfAbandonedRebuild(isApproved, "partition 0 may need its copy")
 		s.requireValues(write)
 	})
+}
+
+// keepCopyOfAbandonedRebuild restores the service with the copy of c. If an approval has changed that, the operator must keep its branch.
+func (s *scenario) keepCopyOfAbandonedRebuild(isApproved bool, cause string) {
+	s.t.Helper()
+	if isApproved {
+		s.requireDispute(cause)
+		s.rebuildKeeping(s.c)
+	} else {
+		s.requireNever(2*s.Config.Settings.IsolationTimeout, "a halt", s.IsHalted)
+		require.False(s.t, s.IsDisputed())
+	}
+	s.restoreService()
 }
 
 func TestPromiseWithoutAnEntryNeedsOnlyAQuorumOfOtherNodes(t *testing.T) {
@@ -155,36 +212,57 @@ func TestPromiseWithoutAnEntryNeedsOnlyAQuorumOfOtherNodes(t *testing.T) {
 	})
 }
 
-// Both copies would go to quarantine, and the third is no proof after a power cut.
+// As new generations, both copies would go to quarantine, and the third is no proof after a power cut.
 func TestUnconfirmedEpochCostsNoMemberOfAWriteSet(t *testing.T) {
-	runVariants(t, sim.Options{Nodes: 9, Configure: disableMarks}, map[string]int{"one member": 1, "two members": 2}, func(s *scenario, heardCount int) {
-		writes := s.writeKeys(3)
-		s.switchMetadata(s.abandonForcedRebuild([]*sim.Node{s.a, s.b}[:heardCount]...))
-		for _, node := range s.Nodes {
-			node.Start()
+	type variant struct{ heardCount, restartCount int }
+	variants := map[string]variant{"one member": {1, 0}, "two members": {2, 0}, "two members that have restarted": {2, 3}}
+	runVariantsWithAndWithoutMarks(t, sim.Options{Nodes: 9}, variants, func(s *scenario, variant variant) {
+		writes, heard := s.writeKeys(3), []*sim.Node{s.a, s.b}[:variant.heardCount]
+		generation := s.getGeneration(s.a)
+		original := s.abandonForcedRebuild(heard...)
+		for range variant.restartCount {
+			s.cutPower(heard...)
+			s.startNodes(heard...)
+			s.Run(time.Second)
 		}
-		knownbug.ExpectSymptom(s.t, 2402, s.RunUntil(observationPeriod, s.IsHalted), "entries that were never confirmed halt the service")
-		s.requireProvenRebuild()
-		s.repeatRebuild()
-		require.Zero(s.t, s.restoreService())
-		s.requireValues(writes...)
+		s.switchMetadata(original)
+		s.requireJoinWithoutAHalt(s.Nodes...)
+		s.requireValues(append(writes, s.writeKey())...)
+		require.Equal(s.t, generation, s.getGeneration(s.a))
 		require.Empty(s.t, s.listQuarantine())
+	})
+}
+
+// a has lost an acknowledged write, which only its remote marks show, and only to a leader that knows where its log ended.
+func TestUnconfirmedEpochHidesNoShortLog(t *testing.T) {
+	runVariants(t, sim.Options{Nodes: 9}, map[string]int{"one run": 0, "four runs": 3}, func(s *scenario, restartCount int) {
+		s.cutPowerWithLostWrite(s.a)
+		original := s.abandonForcedRebuild(s.a)
+		for range restartCount {
+			s.cutPower(s.a)
+			s.startNodes(s.a)
+			s.Run(time.Second)
+		}
+		s.switchMetadata(original)
+		s.requireJoinWithoutAHalt(s.Nodes...)
+		require.Regexp(s.t, getName(s.a)+": .*lost", s.listAlarms())
 	})
 }
 
 // c has left the write set, and has the best copy that remains.
 func TestUnconfirmedEpochCostsNoFormerMemberOfAPartitionWithoutWitnesses(t *testing.T) {
-	runScript(t, sim.Options{Nodes: 4, Configure: disableMarks}, func(s *scenario) {
+	runVariants(t, sim.Options{Nodes: 4, Configure: disableMarks}, map[string]bool{"intact": false, "approved": true}, func(s *scenario, isApproved bool) {
 		write := s.writeKey()
 		s.dropReplica(s.c)
 		original := s.abandonForcedRebuild(s.c)
+		if isApproved {
+			s.approveUnconfirmed()
+		}
 		s.a.Wipe()
 		s.b.Wipe()
 		s.switchMetadata(original, s.listNodesExcept(s.c)...)
 		s.c.Start()
-		require.True(s.t, s.RunUntil(2*s.Config.Settings.IsolationTimeout, s.IsHalted))
-		s.rebuildKeeping(s.c)
-		s.restoreService()
+		s.keepCopyOfAbandonedRebuild(isApproved, "partition 0 lacks a proof")
 		s.requireValues(write)
 	})
 }

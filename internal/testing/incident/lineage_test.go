@@ -70,8 +70,9 @@ func TestSyncedServiceEpochSurvivesAPowerCutAndHaltsTheLowerService(t *testing.T
 		require.Equal(s.t, epoch, s.requestDump(s.c, s.GetState().Applied.Epoch).Disk.Epoch)
 		s.requestDump(s.b, epoch) // a alone is no confirmation quorum.
 		s.ElectLeader()
-		s.waitUntil("the service has halted", s.IsHalted)
-		require.Contains(s.t, s.GetState().Rollback, "service epoch "+epoch.String())
+		s.requireDispute("service epoch " + epoch.String())
+		s.requireProvenRebuild()
+		require.Zero(s.t, s.restoreService())
 	})
 }
 

@@ -41,7 +41,11 @@ func TestRebuildAfterARandomRestoreServesOrReportsEveryWrite(t *testing.T) {
 	options := sim.Options{Nodes: 5, Configure: func(settings *config.Settings) {
 		settings.ReplaceLoneAfter, settings.ReplaceAfter = time.Second, 4*time.Second
 	}}
-	for options.Seed = range 8 * *seedCount {
+	const lateHolderSeed = 157
+	for seed := range 8**seedCount + 1 {
+		if options.Seed = seed; seed == 8**seedCount {
+			options.Seed = lateHolderSeed
+		}
 		for _, keepsLostBranch := range []bool{false, true} {
 			runScenario(t, options, func(s *scenario) { s.runRandomRestore(keepsLostBranch) })
 		}
@@ -65,16 +69,18 @@ func (s *scenario) runRandomRestore(keepsLostBranch bool) {
 	s.killNodes(late[0])
 	s.startNodes(late[0]) // Its registration is a lost entry.
 	variant := restoreVariant{restoredElectionCount: random.IntN(3), isWiped: random.IntN(2) == 0}
+	confirmed := s.GetLastConfirmed()
 	s.restoreMetadata(variant, length)
 	restored := s.runRandomSteps(random, early, random.IntN(2) == 0)
 	s.haltMetadata(variant)
 
-	request := api.MetaRebuildRequest{Force: true}
+	// A late node that has seen no lost entry can be a holder too, if it registers before the first one that halts the service.
+	hasSecondBranch, request := s.GetLastConfirmed() != confirmed, api.MetaRebuildRequest{Force: true}
 	if keepsLostBranch {
 		request.Keep = getName(late[0])
 	}
 	result := s.runRebuildOnNewestBranch(request)
-	require.True(s.t, result.Proven || len(early) > 1, "one node cannot have confirmed an entry of the restored service")
+	require.True(s.t, result.Proven || hasSecondBranch, "the restored service has confirmed no entry")
 	// A disk that has followed the restored service is no witness, so even a proof can need an approval.
 	if s.restoreService() == 0 || result.Proven {
 		s.requireValues(append(writes, restored...)...)

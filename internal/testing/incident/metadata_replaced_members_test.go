@@ -62,7 +62,9 @@ func TestHeardNodesHaltTheReplacedMembers(t *testing.T) {
 		s.AfterNextCommit(func() { s.cutPower(s.a, s.b) })
 		s.rebuildMetadata(gone...)
 		rebuilt := s.switchMetadata(original)
-		s.haltMetadata(restoreVariant{}, s.listNodesExcept(s.a, s.b)...)
+		s.a.Start()
+		s.b.Start()
+		s.requireDispute("are a confirmation quorum")
 		s.requireRefusal(s.a, s.newKey(0))
 		s.requireRefusal(s.b, s.newKey(0))
 
@@ -74,7 +76,7 @@ func TestHeardNodesHaltTheReplacedMembers(t *testing.T) {
 
 // Nothing was approved, so the log that a and b have continued still has a proof.
 func TestRebuildKeepsTheWritesOfReplacedMembersBeforeAnApproval(t *testing.T) {
-	runVariants(t, sim.Options{}, map[string]bool{"halted": false, "emptied": true}, func(s *scenario, isWiped bool) {
+	runVariants(t, sim.Options{}, map[string]bool{"disputed": false, "emptied": true}, func(s *scenario, isWiped bool) {
 		s.switchMetadata(s.rebuildWithoutTwoMembers())
 		var writes []*sim.Call
 		for range 5 { // The record prunes the seal that both branches have.
@@ -84,11 +86,17 @@ func TestRebuildKeepsTheWritesOfReplacedMembersBeforeAnApproval(t *testing.T) {
 			s.killNodes(s.a, s.b)
 		}
 		if !isWiped { // Without b, the members cannot tell that the forced rebuild was never confirmed.
-			s.haltMetadata(restoreVariant{}, s.b)
+			s.a.Start()
+			s.c.Start()
+			s.requireDispute("may have confirmed it")
+			s.b.Start()
+			s.requireJoinWithoutAHalt()
+			s.requireValues(writes...)
+			return
 		}
 		s.haltMetadata(restoreVariant{isWiped: isWiped})
 		s.requireProvenRebuild()
-		s.repeatRebuild() // It refuses the runs that the halted members have registered.
+		s.repeatRebuild()
 		require.Zero(s.t, s.restoreService())
 		s.requireValues(writes...)
 	})

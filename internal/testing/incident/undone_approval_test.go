@@ -7,29 +7,94 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// Only c has the approval. The other disks are those of a cluster in which c was destroyed before any approval.
-func TestRebuildThatHearsOfNoApprovalKeepsItsLostWrites(t *testing.T) {
-	for name, nodeCount := range map[string]int{"forced": 3, "proven": 9} {
-		t.Run(name, func(t *testing.T) {
-			runScript(t, sim.Options{Nodes: nodeCount, Configure: disableMarks}, func(s *scenario) {
-				s.LeaveFaultModel()
-				s.dropReplica(s.c)
-				lost := s.writeKey()
-				s.waitForIdleDisks()
-				s.cutPower(s.listNodesExcept(s.c)...)
-				s.c.Start()
-				s.Run(2 * s.Config.Settings.IsolationTimeout)
-				s.approveLoss(0, s.diagnosePartition(0).Loss)
-				s.Run(2 * s.Config.Settings.IsolationTimeout)
-				s.requireAbsent(lost)
+// startStaleCopyAlone leaves c as the only running node, and returns a write that it lacks.
+func (s *scenario) startStaleCopyAlone() (lost *sim.Call) {
+	s.dropReplica(s.c)
+	lost = s.writeKey()
+	s.waitForIdleDisks()
+	s.cutPower(s.listNodesExcept(s.c)...)
+	s.c.Start()
+	s.Run(2 * s.Config.Settings.IsolationTimeout)
+	return lost
+}
 
-				s.loseMetadata(s.c)
-				require.Equal(s.t, name == "proven", s.rebuildMetadata(s.c).Proven)
-				s.restoreService(s.c)
-				knownbug.ExpectSymptom(s.t, 4305, s.Get(lost.Key).Response.Found, "a write returns after it has read as absent")
-			})
-		})
-	}
+// A proof of nine nodes tolerates one that is unheard, so an approval needs a second.
+func TestProvenRebuildUndoesNoApproval(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 9, Configure: disableMarks}, func(s *scenario) {
+		lost, spare := s.startStaleCopyAlone(), s.listNodesExcept(s.a, s.b, s.c)[0]
+		_, err := s.Approve(0, s.diagnosePartition(0).Loss.Token)
+		require.ErrorContains(s.t, err, "too few nodes can store the approval")
+
+		s.startNodes(spare)
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		s.requireAbsent(lost)
+		s.cutPower(spare) // The approval stays in force without its second holder.
+		s.ElectLeader()
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		s.requireAbsent(lost)
+
+		s.loseMetadata(s.c)
+		s.requireProvenRebuild(s.c)
+		s.restoreService()
+		s.requireAbsent(lost)
+	})
+}
+
+// The second node fails between the check of the approval and its commit.
+func TestApprovalOfOneHolderIsNotServed(t *testing.T) {
+	runVariants(t, sim.Options{Nodes: 9, Configure: disableMarks}, map[string]bool{"returns": false, "rebuilt": true}, func(s *scenario, isRebuilt bool) {
+		lost, spare := s.startStaleCopyAlone(), s.listNodesExcept(s.a, s.b, s.c)[0]
+		s.startNodes(spare)
+		token := s.diagnosePartition(0).Loss.Token
+		s.Filter = func(_, to sim.Address, message wire.Message) sim.Fate {
+			if _, isHold := message.(*wire.HoldRequest); isHold && to == spare.Address() && s.GetRecord(0).LastSeal().Approved {
+				s.After(0, func() { s.cutPower(spare) })
+				return sim.Drop
+			}
+			return sim.Deliver
+		}
+		_, _ = s.Approve(0, token)
+		s.Filter = nil
+		require.True(s.t, s.GetRecord(0).LastSeal().Approved)
+		for range 2 {
+			s.Run(2 * s.Config.Settings.IsolationTimeout)
+			s.requireRefusal(s.c, lost.Key)
+			s.ElectLeader()
+		}
+		if !isRebuilt {
+			s.startNodes(spare)
+			s.Run(2 * s.Config.Settings.IsolationTimeout)
+			s.requireAbsent(lost)
+			return
+		}
+		s.loseMetadata(s.c)
+		s.requireProvenRebuild(s.c)
+		require.Zero(s.t, s.restoreService(s.c))
+		s.requireValues(lost)
+	})
+}
+
+// Only c has the approval. The other disks are those of a cluster in which c was destroyed before any approval, and whose write
+// must be kept. So the forced rebuild has the same evidence in both variants.
+func TestForcedRebuildCannotTellWhetherALostDiskHadAnApproval(t *testing.T) {
+	runVariants(t, sim.Options{Configure: disableMarks}, map[string]bool{"destroyed": false, "approved": true}, func(s *scenario, isApproved bool) {
+		s.LeaveFaultModel()
+		lost := s.startStaleCopyAlone()
+		if isApproved {
+			s.approveLoss(0, s.diagnosePartition(0).Loss)
+			s.Run(2 * s.Config.Settings.IsolationTimeout)
+			s.requireAbsent(lost)
+		}
+		s.loseMetadata(s.c)
+		s.requireForcedRebuild(s.c)
+		if s.restoreService(s.c); isApproved {
+			knownbug.ExpectSymptom(s.t, 4305, s.Get(lost.Key).Response.Found, "a write returns after it has read as absent")
+		} else {
+			s.requireValues(lost)
+		}
+	})
 }

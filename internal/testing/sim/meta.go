@@ -225,6 +225,11 @@ func (c *Cluster) RollBack(length int) {
 // IsHalted reports whether the metadata service has stored that a disk contradicts its log.
 func (c *Cluster) IsHalted() bool { return c.GetState().Rollback != "" }
 
+// IsDisputed reports whether the service has stored that it cannot pass a higher epoch, and its leader still cannot.
+func (c *Cluster) IsDisputed() bool {
+	return !c.IsHalted() && len(c.GetState().Disputes) > 0 && c.GetLeader() != nil && c.GetLeader().GetDisputeAlarm() != ""
+}
+
 // findRebuildKind reports whether the last committed entry is the first of a rebuild's epoch, and of which kind.
 func (c *Cluster) findRebuildKind() (kind model.LeadershipKind, isRebuild bool) {
 	lineage := &c.GetState().Lineage

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -19,6 +20,9 @@ type committedEntry struct {
 	// holders has the names of the nodes that have acknowledged the entry, or a snapshot that includes it.
 	holders     map[string]bool
 	isConfirmed bool
+	// isAssigned is set once an assignment with its revision has reached a node.
+	isAssigned bool
+	isHalted   bool
 }
 
 // confirmationMonitor derives from the holders' replies which entries are confirmed. It runs in scripts too.
@@ -63,6 +67,14 @@ func (c *Cluster) HasConfirmedBranches() bool {
 	return false
 }
 
+// GetLastConfirmed returns the revision that the holders have confirmed last, on any branch, or the zero Revision.
+func (c *Cluster) GetLastConfirmed() model.Revision {
+	if c.confirmations.lastConfirmed == nil {
+		return model.Revision{}
+	}
+	return c.confirmations.lastConfirmed.revision
+}
+
 // isUnconfirmed reports whether a service has committed record, which may be nil, and no quorum holds it.
 func (m *confirmationMonitor) isUnconfirmed(record *model.Record) bool {
 	return record != nil && m.entries[record.Revision] != nil && !m.entries[record.Revision].isConfirmed
@@ -94,7 +106,28 @@ func (c *Cluster) addCommittedEntry() {
 			c.failf("the proven rebuild lacks the confirmed revision %v", m.lastConfirmed.revision)
 		}
 	}
+	if entry.isHalted = c.IsHalted(); entry.isHalted && (m.tip == nil || !m.tip.isHalted) {
+		c.checkHalt()
+	}
 	m.entries[entry.revision], m.tip, entry.isConfirmed = entry, entry, entry.roster == nil
+}
+
+// checkHalt requires, also outside the fault model, that the log of a service that halts lacks an entry that has reached a node. An
+// unconfirmed entry does not count if it is of an earlier epoch, or of a forced rebuild above the log's. A cluster version that
+// can store no dispute halts in its place.
+func (c *Cluster) checkHalt() {
+	state := c.GetState()
+	if state.Roster != nil && !state.Definition.HasVersion(model.StoredDisputeVersion) {
+		return
+	}
+	for revision, entry := range c.confirmations.entries {
+		isForced := slices.ContainsFunc(entry.lineage.ListForcedRebuilds(), func(rebuild model.Leadership) bool { return rebuild.Epoch == revision.Epoch })
+		isLostByTheMembers := revision.Epoch == state.Applied.Epoch || revision.Epoch.IsAfter(state.Applied.Epoch) && (!isForced || state.Roster == nil)
+		if !state.Contains(revision) && (entry.isConfirmed || isLostByTheMembers && (entry.isAssigned || len(entry.holders) > 0)) {
+			return
+		}
+	}
+	c.checkError(fmt.Errorf("the service halts, although its log lacks no entry: %s", state.Rollback))
 }
 
 // observeHold follows a reply as the named node sends it.
@@ -145,8 +178,9 @@ func (c *Cluster) checkSequence(entry *committedEntry) {
 // observeAssignment precedes the delivery of assignment to run.
 func (c *Cluster) observeAssignment(run *nodeRun, assignment *wire.Assignment) {
 	m := &c.confirmations
-	if entry := m.entries[assignment.Revision]; entry != nil && !entry.isConfirmed && !entry.holders[c.Config.Nodes[run.machine.ID].Name] {
-		m.hasUnheldAssignment = true
+	if entry := m.entries[assignment.Revision]; entry != nil {
+		entry.isAssigned = true
+		m.hasUnheldAssignment = m.hasUnheldAssignment || !entry.isConfirmed && !entry.holders[c.Config.Nodes[run.machine.ID].Name]
 	}
 	for _, record := range assignment.Records {
 		if r := run.node.GetReplica(record.Partition); r != nil && !m.isUnconfirmed(r.GetRecord()) {

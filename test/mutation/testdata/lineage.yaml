@@ -156,7 +156,7 @@
   test: TestArchiveRefusesASecondHistoryWithAnAlarm
 - name: lineage_check_needs_the_lineage_of_its_message
   file: meta/registration/disk_check.go
-  text: 'reply.Lineage.GetEpoch() != check.disk.LineageEnd.Epoch'
+  text: 'reply.Dump.Lineage.GetEpoch() != check.disk.LineageEnd.Epoch'
   replacement: 'false'
   package: testing/incident
   test: TestBranchThatReturnsAfterAForcedRebuildHidesNoLoss

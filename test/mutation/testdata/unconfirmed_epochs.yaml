@@ -24,13 +24,79 @@
   test: TestUnconfirmedEpochCostsNoFormerMemberOfAPartitionWithoutWitnesses
 - name: unconfirmed_epoch_spares_a_member
   file: meta/registration/unconfirmed_epochs.go
-  text: 'r.hasUnconfirmedMember); index >= 0'
-  replacement: 'r.hasUnconfirmedMember); index < -1'
+  text: 'hasUnconfirmedMember); index >= 0'
+  replacement: 'hasUnconfirmedMember); index < -1'
   package: testing/incident
-  test: TestUnconfirmedEpochCostsNoMemberOfAWriteSet
+  test: TestUnconfirmedEpochKeepsTheOnlyWitness
 - name: unconfirmed_epoch_needs_two_witnesses
   file: meta/registration/unconfirmed_epochs.go
   text: 'witnessCount >= 2'
   replacement: 'witnessCount >= 0'
   package: testing/incident
   test: TestUnconfirmedEpochCostsNoFormerMemberOfAPartitionWithoutWitnesses
+- name: intact_disk_keeps_its_generation
+  file: meta/registration/disk_check.go
+  text: ' && !r.continueRegisteredRun(request, disk)'
+  replacement: ''
+  package: testing/incident
+  test: TestIntactDiskThatAProofHasNotHeardStaysAWitness
+- name: intact_disk_has_only_own_copies
+  file: meta/registration/foreign_disks.go
+  text: 'isNeeded && !isOwn'
+  replacement: 'isNeeded && !isOwn && false'
+  package: testing/incident
+  test: TestDiskWithAnOmittedSealIsNoWitness
+- name: intact_disk_shows_the_end_of_its_run
+  file: meta/registration/foreign_disks.go
+  text: '= run, foreign.findRunEnd(run), false'
+  replacement: '= run, request.LastRunEnd, false'
+  package: testing/incident
+  test: TestUnconfirmedEpochHidesNoShortLog
+- name: identity_keeps_the_ends_of_unconfirmed_runs
+  file: node/load.go
+  text: 'addRunEnds(&n.identity.current, stored)'
+  replacement: ''
+  package: testing/incident
+  test: TestIntactDiskThatAProofHasNotHeardStaysAWitness
+- name: suspended_record_changes_no_copy
+  file: model/lineage.go
+  text: 'return record.IsSuspended() && !record.Sealed'
+  replacement: 'return false && !record.Sealed'
+  package: testing/incident
+  test: TestUnconfirmedEpochCostsNoMemberOfAWriteSet
+- name: dispute_outlasts_the_leader
+  file: meta/registration/registrar.go
+  text: 'r.loadDisputes()'
+  replacement: ''
+  package: testing/incident
+  test: TestUnconfirmedEpochAwaitsEveryPossibleHolder
+- name: dispute_outlasts_the_disk
+  file: meta/registration/promises.go
+  text: ' && r.disputeKinds[name] == metastate.DisputePromise'
+  replacement: ''
+  package: testing/incident
+  test: TestUnconfirmedEpochAwaitsEveryPossibleHolder
+- name: dispute_permits_a_rebuild
+  file: meta/restore/metadata.go
+  text: 'cmp.Or(m.State.Rollback, m.GetDisputeAlarm())'
+  replacement: 'cmp.Or(m.State.Rollback)'
+  package: testing/incident
+  test: TestUnconfirmedEpochAwaitsEveryPossibleHolder
+- name: approval_needs_holders
+  file: meta/lossapproval/approver.go
+  text: '!a.commits.CanHoldApproval()'
+  replacement: 'false'
+  package: testing/incident
+  test: TestProvenRebuildUndoesNoApproval
+- name: unheld_approval_is_not_assigned
+  file: meta/commit/holders.go
+  text: '!p.mayOmitApproval(p.GetNodeName(session.GetNode())) &&'
+  replacement: ''
+  package: testing/incident
+  test: TestApprovalOfOneHolderIsNotServed
+- name: held_approval_is_stored
+  file: meta/commit/roster.go
+  text: 'command.HeldApproval = new(p.State.UnheldApproval)'
+  replacement: ''
+  package: testing/incident
+  test: TestProvenRebuildUndoesNoApproval

@@ -1,0 +1,50 @@
+package incident
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+)
+
+// a applies the unconfirmed entries of its own registrations, which the proven log lacks.
+func TestIntactDiskThatAProofHasNotHeardStaysAWitness(t *testing.T) {
+	runVariantsWithAndWithoutMarks(t, sim.Options{Nodes: 9}, map[string]int{"one run": 1, "four runs": 4}, func(s *scenario, runCount int) {
+		s.dropReplica(s.c)
+		write, generation := s.writeKey(), s.getGeneration(s.a)
+		s.cutPower(s.Nodes...)
+		s.ElectLeader()
+		for range runCount {
+			s.startNodes(s.a)
+			s.Run(time.Second)
+			s.stopNodes(s.a)
+		}
+		s.loseMetadata(s.a)
+		s.requireProvenRebuild(s.a)
+		s.startNodes(s.a)
+		require.Equal(s.t, generation, s.getGeneration(s.a))
+		require.Zero(s.t, s.restoreService())
+		s.requireValues(write)
+	})
+}
+
+// a has applied a seal that the proven log lacks, so its copy goes to quarantine. In the same generation it would be an empty witness.
+func TestDiskWithAnOmittedSealIsNoWitness(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 9, Configure: disableMarks}, func(s *scenario) {
+		s.dropReplica(s.c)
+		write, generation := s.writeKey(), s.getGeneration(s.a)
+		s.a.Kill()
+		s.cutPower(s.listNodesExcept(s.a)...)
+		s.ElectLeader()
+		s.startNodes(s.a)
+		s.waitForReader(s.a)
+		s.loseMetadata(s.a)
+		s.requireProvenRebuild(s.a)
+		s.startNodes(s.a)
+		require.Greater(s.t, s.getGeneration(s.a), generation)
+		s.restoreService()
+		s.requireValues(write)
+	})
+}
