@@ -99,6 +99,17 @@ func (l *Leader) handleHeartbeat(connection leadership.Connection, session *live
 // HandleDisconnect reports that connection has closed.
 func (l *Leader) HandleDisconnect(connection Connection) { l.nodes.NoteDisconnect(connection) }
 
+// HasLiveMajority reports whether more than half of the known nodes are live.
+func (l *Leader) HasLiveMajority() bool {
+	sessions, liveCount := l.nodes.ListSessions(), 0
+	for _, session := range sessions {
+		if session.IsLive() {
+			liveCount++
+		}
+	}
+	return 2*liveCount > len(sessions)
+}
+
 // NeedsMemberClocks reports whether the driver must call HandleMemberClock, several times a second.
 func (l *Leader) NeedsMemberClocks() bool { return l.clock.NeedsMemberClocks() }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -18,6 +19,10 @@ const maxAdminRequestSize = 1 << 20
 
 // errMalformed marks a request that lacks a parameter.
 var errMalformed = errors.New("the request lacks a required parameter")
+
+// errNoNodeWithData answers a rebuild before the first node has halted the empty service.
+const errNoNodeWithData = meta.WaitError("the metadata service is empty, and no node with data has connected to it yet; " +
+	"start the nodes, check that their data directories are mounted, and repeat the command")
 
 // auditedPaths lists the commands that the leader logs when they succeed.
 var auditedPaths = []string{
@@ -155,9 +160,11 @@ func checkLeader(leader *meta.Leader, path string, request *api.Request) error {
 	if err == nil && request.PartitionCount != 0 {
 		return leader.CheckPartitionCount(request.PartitionCount)
 	}
-	worksAfterRollback := path == api.PathStatus || path == api.PathRebuildMeta || path == api.PathPreviewMetaRebuild
-	if worksAfterRollback && errors.Is(err, meta.ErrRolledBack) {
+	isRebuild := path == api.PathRebuildMeta || path == api.PathPreviewMetaRebuild
+	if (isRebuild || path == api.PathStatus) && errors.Is(err, meta.ErrRolledBack) {
 		return nil
+	} else if isRebuild && errors.Is(err, meta.ErrNotBootstrapped) {
+		return errNoNodeWithData
 	}
 	return err
 }
@@ -188,7 +195,7 @@ func handleAdmin[Result any](mux *http.ServeMux, s *metaServer, path string, ope
 		finished := make(chan error, 1)
 		s.loop.run(func() {
 			leader := s.service.GetLeader()
-			if err := checkLeader(leader, path, &request); err != nil {
+			if err := cmp.Or(s.checkReplacement(), checkLeader(leader, path, &request)); err != nil {
 				s.confirmAnswer(err, finished)
 				return
 			}

@@ -62,6 +62,8 @@ type metaServer struct {
 	service *meta.Service
 	// metas is the applied configuration.
 	metas []config.Meta
+	// replacingList is nil unless other members have replaced this one, and run.
+	replacingList *model.MemberList
 	// term is nonzero while this member leads.
 	term uint64
 	// firstLeaderAt is when this process first knew a leader, or 0.
@@ -143,6 +145,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	go s.loop.runTicks(running, reachCheckInterval, func() { s.contacts.updateCount(s.Now()) })
 	go s.watchReach(running)
 	go s.pollOwnIndex(running)
+	go s.watchReplacement(running, discovery.NewDirectory(cluster, options.Credential), cluster.Metas[ownIndex])
 	go s.loop.runTicks(running, memberListInterval, s.updateMemberList)
 	go s.directory.FollowEndpoints(running, func(ctx context.Context, member config.Meta) { s.pollMemberClock(ctx, member.Name) })
 	go s.loop.runTicks(running, routingKeepaliveInterval, func() {
@@ -247,8 +250,11 @@ func (s *metaServer) BecomeFollower() {
 
 func (s *metaServer) announceTerm(term uint64) {
 	s.term = term
+	if err := s.checkReplacement(); err != nil {
+		s.logger.Warn("this member is not in service", "cause", err)
+	}
 	for _, conn := range s.nodeConns {
-		conn.Send(&wire.Redirect{Term: term})
+		conn.Send(s.newAnnouncement())
 	}
 }
 
@@ -307,7 +313,7 @@ func (s *metaServer) serveNode(conn *transport.Conn, peerName string, credential
 		s.lastConnection++
 		connection.ID, s.nodeConns[s.lastConnection] = s.lastConnection, conn
 		s.sendMemberList(conn, nil)
-		conn.Send(&wire.Redirect{Term: s.term})
+		conn.Send(s.newAnnouncement())
 	})
 	receiveMessages(receive, &s.loop, func(message wire.Message) {
 		if probe, isProbe := message.(*wire.Redirect); isProbe && probe.Term == wire.StartingTerm {
@@ -315,7 +321,7 @@ func (s *metaServer) serveNode(conn *transport.Conn, peerName string, credential
 			return
 		}
 		if s.contacts.noteMessage(contact, message, s.Now()) {
-			conn.Send(&wire.Redirect{Term: s.term})
+			conn.Send(s.newAnnouncement())
 		}
 		if _, isProbe := message.(*wire.Redirect); isProbe {
 			return

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ const (
 // updateMemberList passes the applied configuration to the service, and a stored one to the nodes and clients.
 func (s *metaServer) updateMemberList() {
 	s.updateMembershipPolicy()
+	s.setReplacingList(s.replacingList)
 	members, index, isStored := s.member.ListMembers()
 	s.metas = members
 	s.service.SetMembers(members)
@@ -36,6 +38,10 @@ func (s *metaServer) updateMemberList() {
 	}
 	list.Members = slices.DeleteFunc(slices.Clone(members), func(member config.Meta) bool { return member.Address == "" })
 	s.directory.UpdateList(list)
+	s.broadcastMemberList(list)
+}
+
+func (s *metaServer) broadcastMemberList(list *model.MemberList) {
 	for _, conn := range s.nodeConns {
 		conn.Send(list)
 	}
@@ -57,9 +63,10 @@ func (s *metaServer) updateMembershipPolicy() {
 	}
 }
 
-// sendMemberList sends the published list, unless the receiver has known or a newer one.
+// sendMemberList sends the replacing list or else the published one, unless the receiver has known or a newer one.
 func (s *metaServer) sendMemberList(conn *transport.Conn, known *model.MemberList) {
-	if list, _ := s.directory.GetList(); list.IsNewerThan(known) {
+	published, _ := s.directory.GetList()
+	if list := cmp.Or(s.replacingList, published); list.IsNewerThan(known) {
 		conn.Send(list)
 	}
 }

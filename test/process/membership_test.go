@@ -145,6 +145,44 @@ func TestNodesAndClientsFollowTheReplacementOfEveryMember(t *testing.T) {
 	c.checkHistory()
 }
 
+// The command's file and n2 know only m0, whose disk equals that of a new cluster.
+func TestRemovedFounderLeadsNoCommandOrNode(t *testing.T) {
+	c := createCluster(t, local.Options{Nodes: 3, Metas: 1, Partitions: 6, TLS: true, Foreground: true})
+	require.NoError(t, c.Up(c.newContext()))
+	first, err := os.ReadFile(c.GetClusterFile())
+	require.NoError(t, err)
+	require.NoError(t, c.Stop("n2"))
+	c.addMember("m1", false)
+	require.True(t, c.repeatCommand("meta", "remove", "m0"))
+	require.NoError(t, c.Kill("m0"))
+	require.NoError(t, c.Wipe("m0"))
+	require.NoError(t, os.WriteFile(c.GetClusterFile(), first, 0o644))
+	require.NoError(t, c.Start("m0"))
+	require.Eventually(t, func() bool { return c.countLogLines("this member is not in service")["m0"] > 0 }, testTimeout, 10*time.Millisecond)
+	require.NoError(t, c.Start("n2"))
+	c.waitForStatus(func(status *api.Status) bool {
+		require.NotEqual(t, "m0", status.Leader)
+		return !status.Provisional && status.Partitions.Healthy == 6
+	})
+
+	require.NoError(t, c.Kill("m1")) // m0 is now the group from which the lost service is rebuilt.
+	require.True(t, c.repeatCommand("meta", "rebuild"))
+	c.waitForMembers("m0")
+}
+
+func TestRebuildBeforeTheNodesHaveStartedAdvisesNoBootstrap(t *testing.T) {
+	c := createCluster(t, local.Options{Nodes: 3, Metas: 1, Partitions: 6, Foreground: true})
+	require.NoError(t, c.Up(c.newContext()))
+	require.NoError(t, c.Kill("all"))
+	require.NoError(t, c.Wipe("metas"))
+	require.NoError(t, c.Start("metas"))
+	var output bytes.Buffer
+	require.NotZero(t, cli.Run(c.newContext(), []string{"meta", "rebuild", "--cluster", c.GetClusterFile()}, &output, &output))
+	require.NotContains(t, output.String(), "salvor bootstrap")
+	require.NoError(t, c.Start("nodes"))
+	require.True(t, c.repeatCommand("meta", "rebuild"))
+}
+
 func TestFaultAtEachStepOfAChangeOfTheMembersLosesNoWrite(t *testing.T) {
 	waitForOtherLeader := func(c *cluster, leader string) {
 		c.waitForStatus(func(status *api.Status) bool { return !status.Provisional && status.Leader != leader })

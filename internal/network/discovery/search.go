@@ -10,11 +10,14 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/resolver"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
@@ -50,6 +53,32 @@ func (d *Directory) SearchWhileLeaderless(ctx context.Context, hasLeader func() 
 // Search asks the members and some nodes for their lists. It returns when they have answered, after SearchInterval, or when ctx ends.
 func (d *Directory) Search(ctx context.Context) {
 	d.askProcesses(ctx, d.pickProcesses(commandNodeCount))
+}
+
+// FindReplacingList searches, and returns the newest list if that supersedes own, lacks member, and is known to most of its voters.
+// Their group then runs, and member belongs to another. Otherwise it returns nil.
+func (d *Directory) FindReplacingList(ctx context.Context, member config.Meta, own *model.MemberList) *model.MemberList {
+	d.Search(ctx)
+	list, _ := d.GetList()
+	if !list.IsNewerThan(own) || d.IsListed(member) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, SearchInterval)
+	defer cancel()
+	voters := slices.DeleteFunc(slices.Clone(list.Members), func(listed config.Meta) bool { return listed.Standby })
+	var group sync.WaitGroup
+	var runningCount atomic.Int32
+	for _, voter := range voters {
+		group.Go(func() {
+			if !list.IsNewerThan(d.fetchList(ctx, voter.Address, credentials.RoleMeta)) && 2*int(runningCount.Add(1)) > len(voters) {
+				cancel()
+			}
+		})
+	}
+	if group.Wait(); 2*int(runningCount.Load()) <= len(voters) {
+		return nil
+	}
+	return list
 }
 
 // pickProcesses adds the members to the result of pickNodes.

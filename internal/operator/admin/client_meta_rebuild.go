@@ -15,10 +15,10 @@ func (c *Client) RebuildMeta(ctx context.Context, parameters api.MetaRebuildRequ
 		path = api.PathPreviewMetaRebuild
 	} else {
 		status, err := c.GetStatus(ctx)
-		if err != nil {
+		if err != nil && !isRefusal(err) { // An empty service refuses it until the first node has connected.
 			return nil, err
 		}
-		request.WasHalted = slices.ContainsFunc(status.Conditions, func(condition api.Condition) bool { return condition.Kind == api.ConditionMetadataLost })
+		request.WasHalted = err == nil && slices.ContainsFunc(status.Conditions, func(condition api.Condition) bool { return condition.Kind == api.ConditionMetadataLost })
 	}
 	for _, node := range c.cluster.Nodes {
 		request.ListedNodes = append(request.ListedNodes, node.Name)
