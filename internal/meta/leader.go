@@ -204,7 +204,7 @@ func (l *Leader) flush() {
 		l.commits.AdvanceCommits()
 	}
 	// Planning does not wait for the entries in flight, so fences and their answers overlap them.
-	if l.IsSettled() && !l.IsHalted() && len(l.proposals.Next.Changes) < proposal.MaxChangeCount {
+	if l.IsSettled() && !l.IsHalted() && l.GetDisputeAlarm() == "" && len(l.proposals.Next.Changes) < proposal.MaxChangeCount {
 		if !l.IsBootstrapped() {
 			l.CreatePartitions()
 		}

@@ -28,7 +28,7 @@ type Definition struct {
 	Partitions int
 	Recovery   string
 	Settings   Settings
-	// NodeNames is indexed by NodeID. It is append-only. An unused ID has the empty name.
+	// NodeNames is indexed by NodeID. It is append-only, except that two IDs which a forced rebuild has presumed may be exchanged. An unused ID has the empty name.
 	NodeNames []string
 	// FormerLease and FormerIsolationTimeout are longer periods of earlier Settings that a renewal may still grant, or 0.
 	FormerLease, FormerIsolationTimeout time.Duration

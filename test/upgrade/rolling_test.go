@@ -58,6 +58,10 @@ func verifyRollingUpgrades(t *testing.T, commit, newBinary string) {
 		t.Parallel()
 		startRollingCluster(t, oldBinaries["released"], newBinary, rollingVersions[commit], 0).verifyFeedBesideAnOldNode()
 	})
+	t.Run("approval", func(t *testing.T) {
+		t.Parallel()
+		startRollingCluster(t, oldBinaries["released"], newBinary, rollingVersions[commit], 0).verifyApprovalUnderOldMembers(commit)
+	})
 	// Each order leaves old and new nodes under members of one program.
 	orders := map[string][]string{"members_first": {"m0", "m1", "m2", "n0", "n1"}, "nodes_first": {"n0", "n1"}}
 	// Neither release has remote marks by default. With them, the strict decoder also gets the messages to and from mark holders.

@@ -30,6 +30,8 @@ func (b *Bootstrapper) CheckReady(partition *model.PartitionID) error {
 		return leadership.ErrNotLeader
 	case b.nodes.HasPresumedNodes():
 		return leadership.ErrNodesUnheard
+	case b.GetDisputeAlarm() != "":
+		return leadership.DisputeError(b.GetDisputeAlarm())
 	default:
 		return nil
 	}

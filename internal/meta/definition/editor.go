@@ -87,6 +87,19 @@ func (e *Editor) AddNode(address wire.NodeAddress) {
 	e.ProposeDefinition(&next)
 }
 
+// SwapNodes proposes that two nodes exchange their IDs, unless another definition is pending.
+func (e *Editor) SwapNodes(a, b model.NodeID) (isProposed bool) {
+	if e.newest != e.State.Definition {
+		return false
+	}
+	next := *e.newest
+	next.NodeNames = slices.Clone(next.NodeNames)
+	next.NodeNames[a], next.NodeNames[b] = next.NodeNames[b], next.NodeNames[a]
+	e.proposals.Next.SwappedNodes = []model.NodeID{a, b}
+	e.ProposeDefinition(&next)
+	return true
+}
+
 // proposeFirstEpoch starts the first service epoch if next is the first definition with model.LineageVersion.
 func (e *Editor) proposeFirstEpoch(next *model.Definition) {
 	if previous := e.newest; next.HasVersion(model.LineageVersion) && !previous.HasVersion(model.LineageVersion) {

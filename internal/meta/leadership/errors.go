@@ -30,3 +30,11 @@ type WaitError string
 func (e WaitError) Error() string { return string(e) }
 
 func (WaitError) Unwrap() error { return ErrNotLeader }
+
+// DisputeError refuses an operation while the leader cannot pass a higher service epoch. It matches WaitError, because that may end
+// by itself, and ErrRolledBack, because the same operations are exempt.
+type DisputeError string
+
+func (e DisputeError) Error() string { return string(e) }
+
+func (e DisputeError) Unwrap() []error { return []error{WaitError(e), ErrRolledBack} }

@@ -50,6 +50,8 @@ type Registrar struct {
 	unconfirmedSince map[string]time.Duration
 	// disputeKinds has the kind of each node in unconfirmedSince.
 	disputeKinds map[string]metastate.DisputeKind
+	// hasRestoredID has the IDs that this leader has given back to the nodes whose disks have them.
+	hasRestoredID map[model.NodeID]bool
 	// disputes is metastate.State.Disputes with the proposals so far.
 	disputes []metastate.Dispute
 }
@@ -64,6 +66,7 @@ func NewRegistrar(
 		definitions: definitions, commits: commits, marks: marks, scheduler: scheduler, bootstrapper: bootstrapper,
 		diskChecks: map[string]*diskCheck{}, challenges: map[model.NodeID]challenge{}, refusalAlarms: map[model.NodeID]refusalAlarm{},
 		promises: map[string]model.ServiceEpoch{}, unconfirmedSince: map[string]time.Duration{}, disputeKinds: map[string]metastate.DisputeKind{},
+		hasRestoredID: map[model.NodeID]bool{},
 	}
 	r.loadDisputes()
 	return r
@@ -126,6 +129,9 @@ func (r *Registrar) HandleRegister(connection leadership.Connection, request wir
 	}
 	r.markForeignDisk(&request, disk)
 	node, isKnown := r.FindNodeID(connection.Name)
+	if isKnown && r.restoreNodeID(node, &request) {
+		return
+	}
 	request.Address.Node = node
 	switch err := cmp.Or(request.Software.CheckVersion(r.definitions.GetNewest().Version), r.CheckPartitionCount(request.PartitionCount)); {
 	case err != nil:

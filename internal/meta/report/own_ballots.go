@@ -39,7 +39,12 @@ func summarizeBallots(lineage model.Lineage) *ballotSummary {
 		commonEnd = first.LastBallot
 	}
 	var ambiguous model.BallotRanges
-	for _, rebuild := range lineage.ListForcedRebuilds() {
+	for index := range lineage.GetLength() {
+		// A repetition gives a forced rebuild the kind of a proven one. The partitions that were approved before keep its reports.
+		rebuild := lineage.GetLeadership(index)
+		if rebuild.Kind != model.LeadershipForcedRebuild && rebuild.ReportsFrom == nil {
+			continue
+		}
 		if rebuild.ReportsFrom == nil || rebuild.ReportsFrom.Epoch.IsZero() {
 			ambiguous = model.BallotRanges{{Last: getLastLegacyBallot(&lineage)}}
 		}

@@ -101,6 +101,9 @@ func (s *State) applyCommand(revision model.Revision, command *Command, applyCha
 	if command.Definition != nil {
 		command.Definition.Revision, s.Definition = revision, command.Definition
 	}
+	if len(command.SwappedNodes) == 2 {
+		s.swapNodes(command.SwappedNodes[0], command.SwappedNodes[1])
+	}
 	for _, address := range command.Addresses {
 		if node := s.GetOrCreateNode(address.Node); node.Address.Name == "" {
 			node.Address, node.Index = address, revision.Index

@@ -255,4 +255,6 @@ type Command struct {
 	Disputes    *DisputeList
 	// HeldApproval, if it is State.UnheldApproval, ends that.
 	HeldApproval *model.Revision
+	// SwappedNodes is empty, or has two IDs whose names Definition exchanges. It needs model.SwappedNodesVersion.
+	SwappedNodes []model.NodeID
 }

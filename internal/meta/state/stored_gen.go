@@ -211,8 +211,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 31
-	o = append(o, 0xdc, 0x0, 0x1f)
+	// array header, size 32
+	o = append(o, 0xdc, 0x0, 0x20)
 	o = msgp.AppendUint64(o, z.Stamp)
 	o = msgp.AppendString(o, z.Rollback)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Registrations)))
@@ -427,6 +427,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "HeldApproval")
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SwappedNodes)))
+	for za0015 := range z.SwappedNodes {
+		o = msgp.AppendUint32(o, uint32(z.SwappedNodes[za0015]))
 	}
 	return
 }
@@ -1086,6 +1090,31 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0024 uint32
+		zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SwappedNodes")
+			return
+		}
+		if cap(z.SwappedNodes) >= int(zb0024) {
+			z.SwappedNodes = (z.SwappedNodes)[:zb0024]
+		} else {
+			z.SwappedNodes = make([]model.NodeID, zb0024)
+		}
+		for za0015 := range z.SwappedNodes {
+			{
+				var zb0025 uint32
+				zb0025, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SwappedNodes", za0015)
+					return
+				}
+				z.SwappedNodes[za0015] = model.NodeID(zb0025)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1200,6 +1229,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.HeldApproval.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.SwappedNodes) * (msgp.Uint32Size))
 	return
 }
 

@@ -23,6 +23,26 @@ func (s *State) HasEveryOriginalDisk() bool {
 	})
 }
 
+// HasPresumedID reports whether a forced rebuild has numbered node without hearing it, and nothing depends on that ID yet. A record
+// without a ballot had no source, so it only places a partition.
+func (s *State) HasPresumedID(node model.NodeID) bool {
+	stored := s.GetNode(node)
+	return stored.Prior != nil && stored.Address.Run == 0 && stored.Generation == 0 && stored.HighestGeneration == 0 && !stored.Decommissioned &&
+		!slices.ContainsFunc(s.Partitions, func(partition Partition) bool {
+			return partition.Record.Ballot != 0 && partition.Record.FindCopy(node) != nil
+		})
+}
+
+// swapNodes applies Command.SwappedNodes.
+func (s *State) swapNodes(a, b model.NodeID) {
+	s.Nodes[a], s.Nodes[b] = s.Nodes[b], s.Nodes[a]
+	for _, node := range []model.NodeID{a, b} {
+		if stored := &s.Nodes[node]; stored.Address.Name != "" {
+			stored.Address.Node, stored.Index = node, s.Applied.Index
+		}
+	}
+}
+
 // maxPriorStartCount bounds PriorEvidence.Starts.
 const maxPriorStartCount = 4
 

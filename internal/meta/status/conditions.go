@@ -31,7 +31,7 @@ func (c *Collector) listConditions(status *api.Status) (conditions []api.Conditi
 			conditions = append(conditions, api.NewCondition(kind, api.SubjectCluster, cause))
 		}
 	}
-	if err := c.bootstrapper.CheckReady(nil); errors.Is(err, leadership.ErrRolledBack) || errors.Is(err, leadership.ErrNotBootstrapped) {
+	if err := c.bootstrapper.CheckReady(nil); errors.Is(err, leadership.ErrRolledBack) && c.IsHalted() || errors.Is(err, leadership.ErrNotBootstrapped) {
 		addConditions(api.ConditionMetadataLost, err.Error())
 	}
 	addConditions(api.ConditionMetadataUnconfirmed, c.commits.ListUnconfirmedAlarms()...)

@@ -43,6 +43,8 @@ func (s *scenario) requireDispute(cause string) {
 			return s.IsHalted() || slices.ContainsFunc(s.Nodes, (*sim.Node).HasLease)
 		})
 		require.Regexp(s.t, cause, s.listAlarms())
+		require.NotRegexp(s.t, "no evidence|rolled back", s.listAlarms())
+		require.Regexp(s.t, cause, s.GetLeader().CheckReady(nil))
 		s.ElectLeader()
 	}
 	s.Run(time.Second)

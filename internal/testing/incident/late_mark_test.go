@@ -9,7 +9,9 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -204,4 +206,44 @@ func (s *scenario) requireStopOutlastsB(outsider *sim.Node) {
 		s.b.Start()
 		s.requireNever(observationPeriod, "the end of the stop", func() bool { return !s.GetRecord(0).IsStopped() })
 	}
+}
+
+// The disk of a loses an unacknowledged write, and b has bad sectors in the same write. Only the outsider has their last marks.
+func TestStopByMarksWithoutALostWrite(t *testing.T) {
+	runMarkScript(t, func(s *scenario, outsider *sim.Node) {
+		acknowledged := s.writeKey()
+		beforeWrite := s.waitForIdleDisks()
+		image := s.b.Disk.Snapshot()
+		s.HoldCommits(true) // c stays in the write set, so no client gets a receipt.
+		s.cutPower(s.c)
+		isConfirmed := map[sim.Address]bool{}
+		s.Filter = func(from, to sim.Address, message wire.Message) sim.Fate {
+			if batch, isBatch := message.(*wire.Replication); isBatch && from == outsider.Address() && batch.Marks.Stored.Grant != 0 {
+				isConfirmed[to] = true
+			}
+			return sim.Deliver
+		}
+		write := s.sendWrite(s.a)
+		s.Run(20 * time.Millisecond)
+		s.waitUntil("the outsider has stored both marks", func() bool { return isConfirmed[s.a.Address()] && isConfirmed[s.b.Address()] })
+		require.False(s.t, write.IsOK())
+		s.loseWritesSince(s.a, beforeWrite)
+		s.cutPower(s.b, outsider)
+		for file, offsets := range s.listChangedLogSectors(s.b, image) {
+			for _, offset := range offsets {
+				s.damageSector(s.b, fault.Sector{File: file, Offset: offset}, "zero")
+			}
+		}
+		s.ElectLeader()
+		s.HoldCommits(false)
+		s.startNodes(s.a, s.b)
+		s.waitForWriteSet(s.a, s.b)
+		s.requireValues(acknowledged)
+
+		s.startNodes(outsider)
+		isStopped := s.RunUntil(observationPeriod, func() bool { return s.GetRecord(0).IsStopped() })
+		knownbug.ExpectSymptom(s.t, 4304, isStopped, "the partition stops, although it has every acknowledged write")
+		s.restoreService()
+		s.requireValues(acknowledged)
+	})
 }
