@@ -25,12 +25,17 @@ func TestForcedRebuildOfOneRackTakesNoWriteThatAProofWouldOmit(t *testing.T) {
 		s.forceRebuildWithout(others...)
 		s.Filter = nil
 		_, err := s.Approve(0, s.diagnosePartition(0).Loss.Token)
-		require.NoError(s.t, err)
-		s.Run(2 * s.Config.Settings.IsolationTimeout)
-		require.False(s.t, s.Request(s.a.ID, wire.OperationSet, s.newKey(0)).IsOK())
+		require.ErrorContains(s.t, err, "too few nodes can store the approval")
 		require.Contains(s.t, s.getUnconfirmedCause(), "start or repair 2 more")
 
-		s.wipeAndStart(others[:2]...)
+		s.wipeAndStart(others[0])
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		require.True(s.t, s.Request(s.a.ID, wire.OperationGet, s.newKey(0)).IsOK())
+		require.False(s.t, s.Request(s.a.ID, wire.OperationSet, s.newKey(0)).IsOK())
+		require.Contains(s.t, s.getUnconfirmedCause(), "start or repair 1 more")
+
+		s.wipeAndStart(others[1])
 		s.waitUntil("the roster has one set", func() bool { return s.GetState().Roster.Former == nil })
 		s.Run(time.Second)
 		write := s.putKey(s.newKey(0))
