@@ -8,6 +8,8 @@
 
 **Fix.** That log must also start before the first lost decree.
 
-**Test.** `TestReplayOfAContradictionUndoesNoWriteWithoutARecord`.
+A comparison with Valkey then found keys without an outcome whose lost delete a merge had erased, and which a write before the approval had extended. The primary now decides those like any write with an inheritance.
 
-**Cost.** None.
+**Tests.** `TestReplayOfAContradictionUndoesNoWriteWithoutARecord` and `TestErasedDeleteOfAContradictionIsListedAfterALaterWrite`.
+
+**Cost.** If such a checkpoint may lack deletes, each string that was created before the approval needs a review.

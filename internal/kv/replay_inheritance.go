@@ -61,7 +61,8 @@ func (r *replayRun) mayHaveKeptElement(key *replayedKey, name []byte) bool {
 		_, isReplayed := r.findOrigin(key.name, element.Decree)
 		return !isReplayed && (r.Branch != 0 || key.Inheritance.Value.HasFlag(model.AssignmentIsModified))
 	default:
-		return element.Exists && mayPrecede(element.Inheritance.Value, r.Since)
+		return element.Exists &&
+			(mayPrecede(element.Inheritance.Value, r.Since) || r.mayLackInheritance(element.GetAssignments().Value) && mayBeComputed(key.Type, &element))
 	}
 }
 

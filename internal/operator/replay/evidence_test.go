@@ -1,9 +1,12 @@
 package replay
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/api"
 )
 
 func TestCollectionThatASecondLossHasEmptiedReplacesNoWriteOfTheFirst(t *testing.T) {
@@ -43,6 +46,7 @@ func TestCheckpointTakesNoRewrittenItemForAPush(t *testing.T) {
 		{"LSET k -1 x", "RPOP k, RPUSH k y", "undecidable => a y"},
 		{"LPOP k; LPUSH k x", "LTRIM k 1 -1", "undecidable => b"},
 		{"LINSERT k AFTER a x", "LINSERT k AFTER a x", "undecidable => a x b"},
+		{"LSET k 0 x; LSET k 1 y", "", "undecidable => a b"},
 		{"RPUSH k x", "RPUSH k y", "applied => a b y x"},
 		{"RPUSH k x", "LPOP k", "applied => b x"},
 	} {
@@ -83,4 +87,21 @@ func TestReplayOfAContradictionUndoesNoWriteWithoutARecord(t *testing.T) {
 			p.cluster.Close()
 		}
 	}
+}
+
+// A merge has erased the deletes from the checkpoint, and the later writes have no inheritance.
+func TestErasedDeleteOfAContradictionIsListedAfterALaterWrite(t *testing.T) {
+	p := newTestPartition(t)
+	defer p.cluster.Close()
+	p.runScript("SET s old, SADD m a, ZADD z 1 a 2 b")
+	loss := p.loseWrites("DEL s, DEL m, ZREM z a", true)
+	p.items[0].ErasedBelow = p.items[0].CheckpointDecree + 1
+	p.pages["0t"].Writes = slices.DeleteFunc(p.pages["0t"].Writes, func(write api.QuarantinedWrite) bool {
+		return write.Operation == api.OperationDelete || write.Operation == api.OperationElementDelete
+	})
+	p.lossMark = 0
+	p.runScript("APPEND s x, SADD m b, ZINCRBY z 1 a")
+	p.keys = map[string]version{"s": {value: "listed"}, "m": {value: "listed"}} // The result of a scan.
+	p.lossMark, loss.LastBallot, loss.BestCopy.Decree = 1, lastBallot, p.lastDecree
+	require.Equal(t, "undecidable undecidable undecidable", p.replayItems(Options{}))
 }

@@ -174,6 +174,8 @@ func (r *lossReplay) sendWrite(ctx context.Context, write *candidate) (Outcome, 
 		return OutcomeUndecidable, nil
 	case response.Verdict == wire.VerdictHolds:
 		return OutcomeApplied, nil
+	case response.Verdict == wire.VerdictFails && write.isInferred && write.loss.LastBallot != 0 && r.HasTransactions:
+		return r.decideInheritedKey(ctx, write) // The writes before the approval of a contradiction have no inheritance.
 	case response.Verdict == wire.VerdictFails && write.isInferred:
 		return OutcomeChanged, nil
 	case response.Verdict == wire.VerdictInherited:

@@ -62,8 +62,8 @@
   file: operator/replay/copy.go
   text: 'if !hasOnlyPushes {'
   replacement: 'if false && !hasOnlyPushes {'
-  package: ../test/process
-  test: TestLostTransactionsAreReplayedOnceOrListed
+  package: operator/replay
+  test: TestCheckpointTakesNoRewrittenItemForAPush
 - name: replay_copies_a_parcel_in_one_entry
   file: operator/replay/transaction_send.go
   text: 'return len(t.keys) > 1'
@@ -126,8 +126,8 @@
   test: TestPrimaryRefusesEachUnsafeReplay
 - name: plain_persist_is_stored_after_an_approval
   file: kv/write.go
-  text: 'm.log.GetLossMark() != 0'
-  replacement: 'false'
+  text: 'return model.Inheritance{Value: inheritance.Value}, true'
+  replacement: 'return model.Inheritance{}, false'
   package: ../test/process
   test: TestReplayKeepsALaterPlainPersist
 - name: replay_lists_a_write_that_reads_an_expired_key
