@@ -73,7 +73,7 @@ func (n *Node) admitRequest(r *replica.Replica, request *wire.Request, isolated 
 // finalization, which this one may hear of later.
 func isGroupOfKeys(request *wire.Request) bool {
 	var sent model.Transaction
-	if !request.Operation.HasTransaction() || model.Decode(request.Value, &sent) != nil || len(sent.Commands) != 1 {
+	if !request.Operation.HasTransaction() || len(request.Value) > model.MaxTransactionSize || model.Decode(request.Value, &sent) != nil || len(sent.Commands) != 1 {
 		return false
 	}
 	spec, err := command.FindSpec(sent.Commands[0])

@@ -59,6 +59,9 @@ func (c *limitedConn) admitRequest(request *wire.Request) error {
 	if !request.Operation.HasTransaction() || len(request.Value) == 0 { // A query for the outcome of a large write omits it.
 		return c.limits.CheckAccess(scope, request.Operation.IsWrite())
 	}
+	if size := len(request.Value); size > model.MaxTransactionSize {
+		return fmt.Errorf("transaction of %d bytes exceeds the limit of %d", size, model.MaxTransactionSize)
+	}
 	var transaction model.Transaction
 	if err := model.Decode(request.Value, &transaction); err != nil {
 		return err

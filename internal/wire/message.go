@@ -74,21 +74,29 @@ func DecodeMessage(data []byte) (Message, error) {
 	if len(data) == 0 || int(data[0]) >= len(messageTypes) {
 		return nil, errors.New("message has no valid type tag")
 	}
-	message := reflect.New(messageTypes[data[0]]).Interface().(Message)
+	messageType := messageTypes[data[0]]
+	if len(data) > maxUnlimitedSize {
+		if err := checkExpansion(data[1:], messageType); err != nil {
+			return nil, fmt.Errorf("decode %s: %w", messageType, err)
+		}
+	}
+	message := reflect.New(messageType).Interface().(Message)
 	if err := model.Decode(data[1:], message); err != nil {
 		return nil, err
 	}
 	return message, nil
 }
 
-// maxUnlimitedSize bounds a client's message of a type whose arrays have no limit. One byte can declare an element of hundreds.
-const maxUnlimitedSize = 64 << 10
-
-// DecodeClientMessage is DecodeMessage for the data of a client. It refuses a message whose decoding could exhaust the memory.
+// DecodeClientMessage is DecodeMessage for the data of a client. It refuses a message whose decoding could exhaust the memory, or stall a node.
 func DecodeClientMessage(data []byte) (Message, error) {
 	if len(data) > maxUnlimitedSize && int(data[0]) < len(messageTypes) {
 		if messageType := messageTypes[data[0]]; messageType != reflect.TypeFor[RequestBatch]() && messageType != reflect.TypeFor[FeedRequest]() {
 			return nil, fmt.Errorf("%s from a client has %d bytes, limit is %d", messageType, len(data), maxUnlimitedSize)
+		}
+	}
+	if len(data) > maxClientValueCount { // Each value has at least one byte.
+		if err := checkValueCount(data[1:]); err != nil {
+			return nil, err
 		}
 	}
 	return DecodeMessage(data)
