@@ -98,6 +98,8 @@ func (n *Node) checkCapacity(r *replica.Replica, request *wire.Request, size int
 		return wire.Response{Status: wire.StatusTryAgain, Detail: "a mark holder does not answer, and no metadata leader can drop it"}
 	case lacksLease && n.awaitsSilentBackup(r, isWrite):
 		return wire.Response{Status: wire.StatusTryAgain, Detail: "a backup does not answer, and no metadata leader can drop it"}
+	case isWrite && !n.admitsToLinks(r, size):
+		return wire.Response{Status: wire.StatusTryAgain, Detail: wire.OverloadedPartitionDetail}
 	default:
 		return wire.Response{}
 	}

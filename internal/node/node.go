@@ -110,6 +110,7 @@ type Node struct {
 	lease      leaseState
 	time       timeState
 	outboxes   *outbox.Set
+	links      linkLimits
 	health     healthState
 	clients    clientState
 	quarantine quarantineState
@@ -169,6 +170,7 @@ func (n *Node) HandlePeerMessage(from model.NodeID, message wire.Message) {
 	if !n.isActive() {
 		return
 	}
+	n.noteLinkMessage(from, message)
 	if batch, isReplication := message.(*wire.Replication); isReplication {
 		n.handleReplication(from, batch)
 	} else if probe, isProbe := message.(*wire.PeerProbe); isProbe {
@@ -223,6 +225,7 @@ func (n *Node) getOrEmptyReplica(partition model.PartitionID) *replica.Replica {
 // HandlePeerFailure reports that the live connection to peer broke.
 func (n *Node) HandlePeerFailure(peer model.NodeID) {
 	n.marks.HandlePeerFailure(peer)
+	n.resetLinkLimit(peer)
 	for _, r := range n.replicas {
 		r.HandlePeerFailure(peer)
 	}
@@ -257,6 +260,7 @@ func (n *Node) Tick() {
 		n.tickBudget(now)
 		n.env.Tables.Tick()
 		n.tickHealth(now)
+		n.links.updateLimited(now)
 		n.releaseTimeWaiters()
 		n.tickHeartbeat(now)
 		n.limitMemory()
@@ -292,6 +296,7 @@ func (n *Node) Flush() {
 	n.clients.Flush()
 	n.flushChanges()
 	n.outboxes.Flush()
+	n.probeLimitedLinks()
 }
 
 // exitRun ends the run. An err other than nil takes the node out of service.

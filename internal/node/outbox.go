@@ -6,6 +6,9 @@ import (
 )
 
 func (h replicaHost) GetOutbox(peer model.NodeID, payloadBytes int64) *wire.Replication {
+	if payloadBytes > 0 {
+		h.links.addBytes(peer, payloadBytes, h.driver.Now())
+	}
 	return h.outboxes.GetMessage(peer, payloadBytes)
 }
 

@@ -164,7 +164,7 @@ func (n *Node) sendProbe(peer model.NodeID, now time.Duration, paddingSize int) 
 	} else {
 		probes.pending = append(probes.pending, pendingProbe{peer: peer, silentSince: now, sentAt: now})
 	}
-	n.driver.SendLive(peer, probe)
+	n.transmitProbe(peer, probe)
 }
 
 func (n *Node) handleProbe(from model.NodeID, probe *wire.PeerProbe) {

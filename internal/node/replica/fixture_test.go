@@ -85,6 +85,7 @@ func (h *testHost) RaiseAlarm(text string)                          { h.alarms =
 func (h *testHost) HasLostHolders() bool                            { return false }
 func (h *testHost) IsIsolated() bool                                { return h.isIsolated }
 func (h *testHost) HasLease() bool                                  { return h.hasLease }
+func (*testHost) IsLinkBehind(model.NodeID, time.Duration) bool     { return false }
 func (*testHost) WatchPeer(model.NodeID)                            {}
 func (*testHost) HasSpace() bool                                    { return true }
 func (h *testHost) Now() time.Duration                              { return time.Second + h.elapsed }

@@ -34,7 +34,11 @@ func (r *Replica) becomeFollower() {
 		r.follower.isNewCopy = r.GetLastDecree() == 0
 	}
 	r.installer.ApplyInstalls() // The end of the previous role cancelled the fetch of a committed install.
-	r.requestResend()
+	if r.grant.Role == model.RoleBackup && r.refusedBallot < r.grantBallot {
+		r.forceAck() // The primary starts at the seal. A resend would repeat all that is in flight.
+	} else {
+		r.requestResend()
+	}
 }
 
 // requestResend tells the primary to continue from the end of the intact prefix.
@@ -86,6 +90,7 @@ func (r *Replica) sendAck() {
 func (r *Replica) HandlePrepare(from model.NodeID, run model.RunID, prepare *wire.Prepare) {
 	follower := r.follower
 	if follower == nil || prepare.Ballot != r.grantBallot || from != follower.primary.Node || run != follower.primary.Run {
+		r.refusedBallot = max(r.refusedBallot, prepare.Ballot)
 		return
 	}
 	if prepare.Check > follower.next.Check && !r.env.HasLostHolders() {

@@ -103,7 +103,7 @@ func getEncodedSize(manifest *model.Manifest) int64 {
 }
 
 func (r *Replica) sendProbe(follower *progress) {
-	follower.probedAt = r.env.Now()
+	follower.probedAt, follower.probedThrough, follower.isProbed = r.env.Now(), follower.sent, true
 	r.sendPrepare(follower, wire.Prepare{Probe: true}, 0)
 }
 
@@ -180,9 +180,9 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 	follower.received, follower.sent = ack.Received, max(follower.sent, ack.Received)
 	follower.check, follower.fetched = max(follower.check, ack.Check), ack.Fetched
 	follower.freeBytes, follower.declined = ack.FreeBytes, ack.Declined
-	// A new learner asks twice: for its grant, and for the primary's first probe.
-	isRepeated := follower.isReplicating() && ack.Received == follower.resentAfter && r.env.Now()-follower.resentAt < component.RetryInterval
-	if ack.Resend && !isRepeated {
+	isRestarted := ack.Resend && !r.isResendRedundant(follower, ack)
+	follower.isProbed = follower.isProbed && !ack.Resend
+	if isRestarted {
 		follower.resentAfter, follower.resentAt = ack.Received, r.env.Now()
 		follower.sent, follower.stream = ack.Received, streamReplicating
 		if ack.DamagedThrough != 0 {
@@ -191,7 +191,7 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 		}
 	}
 	if !follower.isAwaited() {
-		r.advanceCatchUpRound(follower, ack.Resend && !isRepeated)
+		r.advanceCatchUpRound(follower, isRestarted)
 	}
 	if !follower.isAwaited() && r.isNearlyCurrent(follower) {
 		follower.enterPhase(followerAwaited)
@@ -218,6 +218,21 @@ func (r *Replica) HandleAck(from model.NodeID, run model.RunID, ack *wire.Ack) {
 	r.primary.checkpoints.AdvanceJobs()
 	if follower.sent < r.log.getLast().Decree || follower.offersChanged || follower.sentCheck < r.primary.reads.check {
 		r.env.ScheduleFlush(r)
+	}
+}
+
+// isResendRedundant reports whether the entries that ack asks for are in flight. If they are not after all, the next probe shows that.
+func (r *Replica) isResendRedundant(follower *progress, ack *wire.Ack) bool {
+	switch {
+	case !follower.isReplicating():
+		return false
+	case follower.isAwaited() && follower.isProbed && ack.Received >= follower.probedThrough && ack.DamagedThrough == 0:
+		return true // The follower has all that preceded the probe.
+	default:
+		// A new learner asks twice: for its grant, and for the primary's first probe. Any follower asks again for each Prepare
+		// that has preceded the resend on a slow link.
+		return ack.Received == follower.resentAfter &&
+			(r.env.Now()-follower.resentAt < component.RetryInterval || r.env.IsLinkBehind(follower.grant.Node, follower.resentAt))
 	}
 }
 

@@ -34,8 +34,11 @@ type progress struct {
 	stream                   streamState
 	sent, received, prepared model.Decree
 	// resentAfter and resentAt tell where and when the stream last restarted.
-	resentAfter      model.Decree
-	resentAt         time.Duration
+	resentAfter model.Decree
+	resentAt    time.Duration
+	// probedThrough is sent at the time of the last probe, which isProbed shows to be unanswered.
+	probedThrough    model.Decree
+	isProbed         bool
 	sentCommitted    model.Decree
 	sentCheck, check uint64
 	// offersChanged is set when the next Prepare must list the offers.

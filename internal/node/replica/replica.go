@@ -35,6 +35,8 @@ type Replica struct {
 	// prepared is the end of the log's intact, durable prefix.
 	prepared  model.Decree
 	tailEpoch uint64
+	// refusedBallot is the highest ballot of a Prepare that has arrived without a matching role.
+	refusedBallot model.Ballot
 	// primaryBallot is the last ballot under which this run was the primary.
 	primaryBallot model.Ballot
 

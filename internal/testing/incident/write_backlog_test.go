@@ -111,7 +111,7 @@ func TestOnsetOfAnOverloadOnSlowLinks(t *testing.T) {
 	})
 }
 
-// The stall reopens the partition. Each ballot's entries then queue behind those of the former ones, so the backup seems stalled.
+// The stall reopens the partition. If each ballot's entries queued behind those of the former ones, the backup would seem stalled.
 func TestReopeningOnASlowLinkWithABacklog(t *testing.T) {
 	runScript(t, backlogOptions, func(s *scenario) {
 		const batchSize, batchCount = 64, 6
@@ -120,10 +120,12 @@ func TestReopeningOnASlowLinkWithABacklog(t *testing.T) {
 		s.c.Kill()
 		s.After(time.Second, func() { s.b.StallDisk(respTimeout) })
 		epochSum := s.sumEpochs()
+		var acknowledgedCount int
 		for range batchCount {
-			s.runWriteBatch(batchSize, respTimeout)
+			acknowledgedCount = s.runWriteBatch(batchSize, respTimeout)
 		}
-		knownbug.ExpectSymptom(s.t, 1030, s.sumEpochs() > epochSum+batchCount, "the partition reopens for as long as the overload lasts")
+		require.LessOrEqual(s.t, s.sumEpochs(), epochSum+batchCount, "the partition reopens for as long as the overload lasts")
+		require.GreaterOrEqual(s.t, acknowledgedCount, 10, "acknowledged writes of the last batch, of which the link carries 20")
 		s.setLinkRates(0)
 		s.c.Start()
 		s.Run(time.Minute)
