@@ -61,6 +61,8 @@ type Detector struct {
 	window       window
 	load         loadEstimate
 	changed      []model.NodeID
+	// splitHealsAt is splitHealingDuration after the last update that found a lasting split.
+	splitHealsAt time.Duration
 }
 
 func (d *Detector) getNode(node model.NodeID) *nodeState {

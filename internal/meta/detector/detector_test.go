@@ -193,3 +193,23 @@ func TestReportAboutUnknownNodesIsIgnored(t *testing.T) {
 	require.Empty(t, c.Update(c.clock+updateInterval, c.conditions))
 	require.Empty(t, c.runFor(2*windowLength))
 }
+
+func TestSplitWhoseLinksReturnOneByOneBlamesNobody(t *testing.T) {
+	for _, staysCut := range []bool{false, true} {
+		c := newTestCluster(6)
+		c.isolateNodes(0, 1, 2)
+		require.Empty(t, c.runFor(10*time.Second))
+		for node := range model.NodeID(2) {
+			for peer := range c.nodeCount {
+				delete(c.cutAt, newNodePair(node, peer))
+			}
+			require.Empty(t, c.runFor(time.Second))
+		}
+		if staysCut {
+			require.Equal(t, []model.NodeID{2}, c.runFor(splitHealingDuration))
+		} else {
+			clear(c.cutAt)
+			require.Empty(t, c.runFor(10*time.Second))
+		}
+	}
+}

@@ -16,6 +16,8 @@ const (
 	singleLinkDelay = (2 + 4 - 1) * retransmissionTimeout
 	// splitDelay is the further silence after which a link is reported although neither end is blamed.
 	splitDelay = 3 * time.Second
+	// splitHealingDuration is how much later than the first link of a split the last may return. Each awaits its own retransmission or dial.
+	splitHealingDuration = 4 * time.Second
 )
 
 // nodePair is the two ends of a link, the lower first.
@@ -80,7 +82,13 @@ func (d *Detector) blameUnreachable(links []silentLink, isRecovering bool) {
 	}
 	cover := findVertexCover(unexplained, len(d.nodes))
 	if 2*(d.countNodes(d.isReachable)-len(cover)) <= d.countNodes(d.isSteady) {
+		if slices.ContainsFunc(unexplained, func(link silentLink) bool { return link.silence >= timeout+singleLinkDelay }) {
+			d.splitHealsAt = d.now + splitHealingDuration
+		}
 		return
+	}
+	if d.now < d.splitHealsAt {
+		return // A minority explains the links that return last, although it has no fault.
 	}
 	for _, suspect := range cover {
 		var unreached []model.NodeID
