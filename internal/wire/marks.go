@@ -36,7 +36,7 @@ type GrantList struct {
 type MarkReport struct {
 	// IsEnabled is set if the run may have holders and be one.
 	IsEnabled bool
-	// Suspects lists the holders that the run asks to drop.
+	// Suspects lists the holders that the run asks to drop, and those dropped ones that it has not reached since.
 	Suspects []model.GrantID
 	// Answers has one mark for each query.
 	Answers []model.RemoteMark

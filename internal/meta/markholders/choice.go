@@ -23,6 +23,8 @@ const (
 	completeSearchIntervalPerNode = 5 * time.Millisecond
 	// suspectHoldDown is how long a node is not given a holder again that it has asked to drop.
 	suspectHoldDown = 10 * time.Second
+	// unreachedHoldDown is how long that outlasts each report that the node has not reached the holder since.
+	unreachedHoldDown = time.Second
 )
 
 // hasFailed reports whether holder stores no marks, or is about to stop.
@@ -80,7 +82,14 @@ func (t *Tracker) planHolders(now time.Duration, node model.NodeID, suspects []m
 	})
 	if plan.searchedRun != run || plan.searchedLimit != limit {
 		plan.searchedRun, plan.searchedLimit, plan.heldDownUntil = run, limit, make(map[model.RunID]time.Duration)
-		plan.searchAt, plan.changedAt = 0, now
+		plan.searchAt, plan.changedAt, plan.droppedGrants = 0, now, make(map[model.RunID]model.GrantID)
+	}
+	for holderRun, grant := range plan.droppedGrants {
+		if slices.Contains(suspects, grant) {
+			plan.heldDownUntil[holderRun] = max(plan.heldDownUntil[holderRun], now+unreachedHoldDown)
+		} else if now >= plan.heldDownUntil[holderRun] {
+			delete(plan.droppedGrants, holderRun)
+		}
 	}
 	if plan.searchedPeerCount < plan.expectedCount && plan.searchAt > now+holderSearchDelay &&
 		len(t.listPeers(node, plan.searchedPeerCount+1)) > plan.searchedPeerCount {
@@ -93,7 +102,7 @@ func (t *Tracker) planHolders(now time.Duration, node model.NodeID, suspects []m
 		maps.DeleteFunc(plan.heldDownUntil, func(_ model.RunID, until time.Duration) bool { return now >= until })
 		for _, holder := range recorded {
 			if slices.Contains(suspects, holder.Grant) {
-				plan.heldDownUntil[holder.Run] = now + suspectHoldDown
+				plan.heldDownUntil[holder.Run], plan.droppedGrants[holder.Run] = now+suspectHoldDown, holder.Grant
 			}
 		}
 	case now < plan.searchedAt+t.scaleByNodeCount(minSearchIntervalPerNode) && plan.searchAt != 0:

@@ -66,6 +66,8 @@ type nodeState struct {
 	// changedAt is when the run, the count or the holders last changed, or a mass recovery was last seen.
 	changedAt     time.Duration
 	heldDownUntil map[model.RunID]time.Duration
+	// droppedGrants has the grant of each run in heldDownUntil.
+	droppedGrants map[model.RunID]model.GrantID
 	// avoidedRun is chosen last as a holder until avoidedUntil.
 	avoidedRun   model.RunID
 	avoidedUntil time.Duration

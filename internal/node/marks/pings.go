@@ -1,6 +1,7 @@
 package marks
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -18,9 +19,13 @@ func (s *Sender) PingHolders(renewedAt time.Duration) {
 	s.nextPingAt = now + pingInterval
 	for _, holder := range s.holders {
 		if holder.IsPinged {
-			s.host.SendPing(holder.Member.Node, &wire.HolderPing{Grant: holder.Grant, HolderRun: holder.Run, SentAt: now})
+			s.sendPing(holder, now)
 		}
 	}
+}
+
+func (s *Sender) sendPing(holder *holderProgress, now time.Duration) {
+	s.host.SendPing(holder.Member.Node, &wire.HolderPing{Grant: holder.Grant, HolderRun: holder.Run, SentAt: now})
 }
 
 // EchoPing returns ping to the node from, unless the metadata leader has fenced its grant.
@@ -36,6 +41,7 @@ func (s *Sender) HandleEcho(echo wire.HolderPing) {
 	if holder := s.findHolder(echo.Grant); holder != nil {
 		holder.pingedAt = max(holder.pingedAt, echo.SentAt)
 	}
+	s.unreached = slices.DeleteFunc(s.unreached, func(holder *holderProgress) bool { return holder.Grant == echo.Grant })
 }
 
 // HasLostHolders reports whether the holders may have fenced the run. renewedAt is as in PingHolders.

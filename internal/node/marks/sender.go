@@ -14,8 +14,6 @@ const (
 	// holderSyncCount is the number of the node's own sync waits that a holder gets in addition. It finishes its running group commit
 	// before the one with the mark, and equally loaded disks differ from one sync to the next.
 	holderSyncCount = 6
-	// Sender.peakSyncWait falls by the elapsed time divided by syncWaitDecayDivisor.
-	syncWaitDecayDivisor = 16
 	// holderFailureDelay is how long a node outlives a broken connection before it suspects the holder. Nodes that fail
 	// together keep their holders.
 	holderFailureDelay = 50 * time.Millisecond
@@ -54,11 +52,12 @@ type Sender struct {
 	holders      []*holderProgress
 	// required lists, in ascending order, the records that need a mark and are not prepared yet.
 	required []wal.LSN
-	// peakSyncWait is the longest recent wait of one of the node's own records for its sync.
-	peakSyncWait time.Duration
+	// unreached lists the suspects that the leader has dropped, and that have echoed no ping since.
+	unreached []*holderProgress
+	syncWaits syncWaitHistory
 	// overloadedUntil follows the last tick at which most holders were late.
-	overloadedUntil time.Duration
-	nextPingAt      time.Duration
+	overloadedUntil                 time.Duration
+	nextPingAt, nextUnreachedPingAt time.Duration
 }
 
 // NewSender returns a Sender without holders, whose Tick is called every tickInterval.
@@ -71,6 +70,7 @@ func (s *Sender) RequireMark(lsn wal.LSN) { s.required = append(s.required, lsn)
 
 // ApplyHolders makes the awaited holders the recorded ones. It follows the records of the same assignment.
 func (s *Sender) ApplyHolders(recorded []model.MarkHolder) {
+	s.updateUnreached(recorded)
 	s.holders = slices.DeleteFunc(s.holders, func(holder *holderProgress) bool { return !slices.Contains(recorded, holder.MarkHolder) })
 	for _, grant := range recorded {
 		holder := s.findHolder(grant.Grant)
@@ -109,6 +109,7 @@ func (s *Sender) raiseHolderState(holder *holderProgress, state holderState) {
 // HandleSynced follows a group commit, and sends marks if it had a required record. A mark that left earlier would make a
 // torn write look like a lie.
 func (s *Sender) HandleSynced() {
+	s.syncWaits.endSync()
 	preparedCount, _ := slices.BinarySearch(s.required, s.host.GetPreparedLSN()+1)
 	if preparedCount == 0 {
 		return
@@ -149,7 +150,8 @@ func (s *Sender) GetMarkedLSN() wal.LSN {
 // Tick repeats unconfirmed marks, and suspects a holder that has confirmed none for getHolderTimeout. syncWait is how long the
 // node's oldest timed record has waited for its sync.
 func (s *Sender) Tick(syncWait, lease, stallTimeout time.Duration) {
-	s.peakSyncWait = max(s.peakSyncWait-s.tickInterval/syncWaitDecayDivisor, min(syncWait, stallTimeout), 0)
+	s.syncWaits.addWait(min(syncWait, stallTimeout), s.tickInterval)
+	s.pingUnreached()
 	timeout := s.getHolderTimeout(lease, stallTimeout)
 	for _, holder := range s.holders {
 		if holder.confirmed >= min(holder.sent, s.host.GetPreparedLSN()) {
@@ -179,7 +181,7 @@ func (s *Sender) getHolderTimeout(lease, stallTimeout time.Duration) time.Durati
 	if s.host.Now() < s.overloadedUntil {
 		timeout = max(timeout, stallTimeout)
 	}
-	return timeout + holderSyncCount*s.peakSyncWait
+	return timeout + holderSyncCount*s.syncWaits.getExpectedWait()
 }
 
 // AwaitsSuspectedHolder reports whether the log's records are held up by a holder that is to be dropped.
@@ -198,9 +200,9 @@ func (s *Sender) HandlePeerFailure(peer model.NodeID) {
 	}
 }
 
-// ListSuspects returns the holders that the node asks to drop.
+// ListSuspects returns the holders that the node asks to drop, or not to be given again.
 func (s *Sender) ListSuspects() (suspects []model.GrantID) {
-	for _, holder := range s.holders {
+	for _, holder := range slices.Concat(s.holders, s.unreached) {
 		if holder.state != holderWorking {
 			suspects = append(suspects, holder.Grant)
 		}

@@ -4,7 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -22,6 +23,8 @@ func TestLastingCutBetweenTwoBackupsStallsWritesOnlyAtItsStart(t *testing.T) {
 			return longest
 		}
 		findLongestWrite(5 * time.Second)
-		knownbug.ExpectSymptom(s.t, 4006, findLongestWrite(20*time.Second) > s.Config.Settings.Lease/4, "the backups hold each other's marks again, which stalls a write")
+		require.LessOrEqual(s.t, findLongestWrite(20*time.Second), s.Config.Settings.Lease/4, "the backups hold each other's marks again, which stalls a write")
+		s.Heal()
+		s.waitForHolderCount(2)
 	})
 }

@@ -4,7 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -18,6 +19,6 @@ func TestHungHolderAfterOneSlowSync(t *testing.T) {
 		s.waitForHolderCount(3)
 		outsider.StallDisk(time.Minute)
 		write := s.Send(s.a.ID, wire.OperationSet, s.newKey(0))
-		knownbug.ExpectSymptom(s.t, 3011, !s.RunUntil(2*s.Config.Settings.Lease, write.IsOK), "the holder stalls the write for more than a lease")
+		require.True(s.t, s.RunUntil(2*s.Config.Settings.Lease, write.IsOK), "the holder stalls the write for more than a lease")
 	})
 }

@@ -156,7 +156,7 @@
   test: TestHolderKeepsARecordedMarkBehindAnyNumberOfNewerOnes
 - name: holder_timeout_follows_own_syncs
   file: node/marks/sender.go
-  text: 'timeout + holderSyncCount*s.peakSyncWait'
+  text: 'timeout + holderSyncCount*s.syncWaits.getExpectedWait()'
   replacement: 'timeout'
   package: testing/incident
   test: TestGeneralOverloadRemovesNoMarkHolder
