@@ -11,4 +11,4 @@ Found by an independent review. Neither was shown on real processes.
 
 **Cost.** With keys of 4 KiB, a partition takes values up to about 250 tables. Larger tables for long keys would raise that, but their top-level index must fit in the cache.
 
-**Open.** The metadata's earlier deletions grow with each approval, and the lineage with each election. No fix was tried: any former disk may need either. Messages between nodes and members have no limit on their elements. Neither has `FeedShortage.Holders`: an independent test sent polls of 8 MB with it, and the node lost its primaries. No fix was tried.
+**Open.** The metadata's earlier deletions grow with each approval, and the lineage with each election. No fix was tried: any former disk may need either. The other messages were [bounded later](row-2416-messages-without-limits.md).

@@ -1,7 +1,11 @@
-# Row 3011: a hung mark holder stalls writes for 3 s after one slow sync (open)
+# Row 3011: a hung mark holder stalled writes for 3 s after one slow sync
 
-Found by an independent test of default marks.
+**Found by** an independent test of default marks.
 
-**Cause.** A holder's timeout includes six times the node's own peak wait for a sync, which decays over about 30 s. No fix was tried.
+**Cause.** A holder's timeout includes six times the node's own peak wait for a sync, which decayed over about 30 s.
 
-**Test.** `TestHungHolderAfterOneSlowSync`, as an expected failure.
+**Fix.** Once the node's last sync was fast, a single slow one is forgotten in twice its duration. The slow decay applies only to a wait that two syncs have reached, or while the disk is still slow.
+
+**Test.** `TestHungHolderAfterOneSlowSync`. It was not repeated on real processes.
+
+**Cost.** If shared storage stalls one node's sync, and some seconds later only one of its holders', that holder is replaced.

@@ -75,7 +75,7 @@ over 30 seeds, instead of 18 to 50. That test is close to an edge: two more byte
 acknowledged 1 to 11 writes/s in the first 10 s, with 5 to 12 s in a row without a success, and 28 to 45 in the next 8 s. Two of three runs of 70 s had later gaps of 4 to 7 s. Over links of 1 MB/s,
 one run had almost no success from the 5th to the 18th second.
 
-## Endless reopening on a slow link (row 1030, open)
+## Endless reopening on a slow link (row 1030, [since fixed](row-1030-reopening-on-a-slow-link.md))
 
 **Found by** examining why `TestLargeWritesDoNotStarveLaterOnesOnSlowLinks` is close to an edge. With eight batches instead of six, 16 of 60 simulated runs reopened the partition,
 and most of those acknowledged nothing afterwards. The weakness is the product's:

@@ -35,6 +35,11 @@ func TestClientCannotSendMillionsOfValues(t *testing.T) {
 	}
 }
 
+func TestOnlyBatchesAndPollsOfAClientMayBeLarge(t *testing.T) {
+	_, err := DecodeClientMessage(AppendMessage(nil, &PeerProbe{Padding: make([]byte, maxUnlimitedSize)}))
+	require.ErrorContains(t, err, "limit")
+}
+
 func TestFullBatchAndFullPollAreWithinTheLimits(t *testing.T) {
 	batch := &RequestBatch{Requests: make([]Request, 4096), Refusals: make([]Refusals, 4096)}
 	poll := &FeedRequest{Subscriptions: make([]FeedSubscription, MaxSubscriptionCount)}

@@ -38,5 +38,5 @@
   file: wire/message.go
   text: 'len(data) > maxUnlimitedSize &&'
   replacement: 'false &&'
-  package: network/transport
-  test: TestClientCannotDeclareMillionsOfElements
+  package: wire
+  test: TestOnlyBatchesAndPollsOfAClientMayBeLarge
