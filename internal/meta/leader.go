@@ -116,7 +116,7 @@ func newLeader(service *Service, term, stamp uint64) *Leader {
 	l.commits.StartCommits()
 	l.definitions.StartDefinition()
 	l.clock.HandleTimeCommitted()
-	l.clock.AddOwnWitness(&service.timeWitness)
+	l.clock.AddWitness("", service.ContinueTrustedTime())
 	for node := range max(len(l.GetDefinition().NodeNames), len(l.State.Nodes)) {
 		l.nodes.GetSession(model.NodeID(node))
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
 	"github.com/pinecrest-freight/salvor/internal/meta/liveness"
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -113,9 +114,13 @@ func (l *Leader) HasLiveMajority() bool {
 // NeedsMemberClocks reports whether the driver must call HandleMemberClock, several times a second.
 func (l *Leader) NeedsMemberClocks() bool { return l.clock.NeedsMemberClocks() }
 
-// HandleMemberClock records that the wall clock of the named member showed wallTime (Unix nanoseconds) after requestedAt.
-func (l *Leader) HandleMemberClock(name string, wallTime int64, requestedAt time.Duration) {
-	l.clock.HandleMemberClock(name, wallTime, requestedAt)
+// NeedsMemberWitness is NeedsMemberClocks for the named member alone.
+func (l *Leader) NeedsMemberWitness(name string) bool { return l.clock.NeedsMemberWitness(name) }
+
+// HandleMemberClock records the named member's wall clock (Unix nanoseconds) and its result of ContinueTrustedTime, which follow requestedAt.
+func (l *Leader) HandleMemberClock(name string, wallTime int64, trusted *model.TrustedTime, requestedAt time.Duration) {
+	l.ReadClock()
+	l.clock.HandleMemberClock(name, wallTime, trusted, requestedAt)
 }
 
 // ConfirmClockJump is `salvor clock confirm`.

@@ -25,6 +25,7 @@ import (
 type Service struct {
 	*members.Registry
 	*routing.Publisher
+	*clustertime.MemberWitness
 
 	member  *leadership.Member
 	samples *diagnosis.Sampler
@@ -33,8 +34,6 @@ type Service struct {
 	MassRecoveryCount int
 	// tail ends at the last committed entry, which a leader may not have applied yet.
 	tail confirmation.Tail
-	// timeWitness continues a stored trusted time that the member has applied at once.
-	timeWitness model.TimeWitness
 	// leader is nil on a follower.
 	leader *Leader
 }
@@ -44,7 +43,7 @@ func NewService(driver leadership.Driver, file *config.Cluster, logger *slog.Log
 	member := leadership.NewMember(driver, file, logger)
 	return &Service{
 		Registry: members.NewRegistry(), Publisher: routing.NewPublisher(member), member: member, samples: diagnosis.NewSampler(member),
-		MassRecoveryCount: partitions.DefaultMassRecoveryCount,
+		MassRecoveryCount: partitions.DefaultMassRecoveryCount, MemberWitness: clustertime.NewMemberWitness(driver),
 	}
 }
 
@@ -92,7 +91,7 @@ func (s *Service) ApplyCommand(revision model.Revision, command *metastate.Comma
 		s.member.State.Apply(revision, command)
 	}
 	if command.TrustedTime != nil {
-		clustertime.UpdateMemberWitness(&s.timeWitness, s.member.Driver, command)
+		s.ApplyTrustedTime(command)
 	}
 	if command.Definition != nil || command.Rebuild != nil {
 		if err := s.member.LoadDefinition(); err != nil {

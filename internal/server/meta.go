@@ -111,7 +111,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	raftConfig := consensus.Config{
 		ClusterID: cluster.ID, Name: options.Name, Address: cluster.Metas[ownIndex].Address, Locations: cluster.Metas, FS: options.FS, GetWallTime: s.GetWallTime,
 		Listener: raftListener, Restored: options.Restored, Logger: options.Logger, CountClients: s.contacts.getCount,
-		GetFirstOwnIndex: s.firstOwnIndex.Load, IsRebuild: metastate.IsRebuildCommand,
+		GetTrustedTime: s.encodeTrustedTime, GetFirstOwnIndex: s.firstOwnIndex.Load, IsRebuild: metastate.IsRebuildCommand,
 		DecodeStamp: metastate.DecodeStamp, DecodeLeaderships: metastate.DecodeLeaderships,
 		Dial: func(ctx context.Context, name, address string) (net.Conn, error) {
 			return endpoint.Dial(ctx, name, address, transport.ChannelRaft)

@@ -38,7 +38,9 @@ type Keeper struct {
 	trusted trustedClock
 	// isWitnessHeard is set for the nodes whose wire.TimeReport.Trusted this leader has taken.
 	isWitnessHeard map[model.NodeID]bool
-	// witnesses holds, by the address of their process, the trusted times that no update has used since trusted was started.
+	// isMemberHeard is likewise set for the names of members.
+	isMemberHeard map[string]bool
+	// witnesses holds, by their source, the trusted times that no update has used since trusted was started.
 	witnesses map[string]timeline
 	// awaitsWitness is set while the wall clocks do not count, which ends by witnessDeadline.
 	awaitsWitness   bool
@@ -64,7 +66,7 @@ func NewKeeper(view *leadership.View, proposals *proposal.Queue, nodes *liveness
 	return &Keeper{
 		View: view, proposals: proposals, nodes: nodes, outbox: outbox, readings: map[model.NodeID]Offset{},
 		offsets: map[model.NodeID]Offset{}, memberReadings: map[string]memberReading{}, sentRenewals: map[model.NodeID]sentRenewals{},
-		isWitnessHeard: map[model.NodeID]bool{}, witnesses: map[string]timeline{},
+		isWitnessHeard: map[model.NodeID]bool{}, isMemberHeard: map[string]bool{}, witnesses: map[string]timeline{},
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 )
 
@@ -27,9 +28,19 @@ func (k *Keeper) NeedsMemberClocks() bool {
 	return k.needsMemberClocks || (len(k.readings) == 0 || !k.trusted.isStarted || k.trusted.IsTentative) && k.hasMembersOnTwoMachines()
 }
 
-// HandleMemberClock records that the wall clock of the named member, which may be this one, showed wallTime (Unix nanoseconds) after requestedAt.
-func (k *Keeper) HandleMemberClock(name string, wallTime int64, requestedAt time.Duration) {
+// NeedsMemberWitness reports whether the driver must call HandleMemberClock for the named member, whatever NeedsMemberClocks returns.
+func (k *Keeper) NeedsMemberWitness(name string) bool {
+	return k.State.TrustedTime != nil && len(k.File.Metas) > 1 && !k.isMemberHeard[name]
+}
+
+// HandleMemberClock records that the wall clock of the named member, which may be this one, showed wallTime (Unix nanoseconds) after
+// requestedAt. trusted is the result of its MemberWitness.
+func (k *Keeper) HandleMemberClock(name string, wallTime int64, trusted *model.TrustedTime, requestedAt time.Duration) {
 	now := k.Driver.Now()
+	if !k.isMemberHeard[name] && now-requestedAt <= maxReadingDelay {
+		k.isMemberHeard[name] = true
+		k.AddWitness(name, trusted)
+	}
 	k.memberReadings[name] = memberReading{offset: time.Duration(wallTime) - now, requestedAt: requestedAt, receivedAt: now}
 }
 

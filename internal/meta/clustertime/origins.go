@@ -5,18 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
 	"github.com/pinecrest-freight/salvor/internal/meta/liveness"
-	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
 )
 
-const (
-	// witnessTimeout is how long after its first two votes a leader without a witness waits for the other nodes and for the members' clocks.
-	witnessTimeout = 500 * time.Millisecond
-	// maxCommandAge bounds how far the witness of a member is behind.
-	maxCommandAge = time.Second
-)
+// witnessTimeout is how long after its first two votes a leader without a witness waits for the other nodes and for the members.
+const witnessTimeout = 500 * time.Millisecond
 
 // getStoredTime returns the stored trusted time, or nil. The metadata of earlier programs has only a jump ahead of the committed time.
 func (k *Keeper) getStoredTime() *model.TrustedTime {
@@ -26,30 +21,13 @@ func (k *Keeper) getStoredTime() *model.TrustedTime {
 	return k.State.TrustedTime
 }
 
-// UpdateMemberWitness takes a command with a trusted time that the member of driver applies now. The member continues that time if its
-// wall clock shows that the command is new. After a restart with a slow clock an old one can seem so, which the later ones then refute.
-func UpdateMemberWitness(witness *model.TimeWitness, driver leadership.Driver, command *metastate.Command) {
-	wallTime, now, stored := time.Duration(driver.GetWallTime()), driver.Now(), command.TrustedTime
-	if own := witness.ContinueTime(now, wallTime-now); own != nil && own.CompareRank(stored) <= 0 && toDuration(stored.Time-own.Time) > maxFollowedStep {
-		*witness = model.TimeWitness{}
-	}
-	if (wallTime-toDuration(stored.Time)-command.ClockJump).Abs() <= maxCommandAge && !witness.Outranks(stored) {
-		*witness = model.NewTimeWitness(stored, now, wallTime-now)
-	}
-}
-
-// AddOwnWitness takes the witness of the leader's process.
-func (k *Keeper) AddOwnWitness(witness *model.TimeWitness) {
-	k.addWitness("", witness.ContinueTime(k.Now(), k.getOwnOffset()))
-}
-
-// addWitness takes the present trusted time of the process at address, or nil.
-func (k *Keeper) addWitness(address string, trusted *model.TrustedTime) {
+// AddWitness takes the present trusted time of a process, or nil. source is a node's address, a member's name, or "" for the leader.
+func (k *Keeper) AddWitness(source string, trusted *model.TrustedTime) {
 	stored := k.getStoredTime()
 	if trusted == nil || stored != nil && (trusted.ConfirmationCount < stored.ConfirmationCount || trusted.IsTentative && !stored.IsTentative) {
 		return // An operator, or the agreement of the clocks, has replaced it.
 	}
-	k.witnesses[address] = newTimeline(trusted, k.Now())
+	k.witnesses[source] = newTimeline(trusted, k.Now())
 }
 
 // noteWitness takes the trusted time of a node's report. After the first recent one, the node gets this leader's, which then tells
@@ -60,7 +38,7 @@ func (k *Keeper) noteWitness(node model.NodeID, trusted *model.TrustedTime, isRe
 		isAhead := k.trusted.isStarted && trusted.CompareRank(&k.trusted.TrustedTime) == 0 &&
 			toDuration(trusted.Time)-k.Now() > k.trusted.offset+maxFollowedStep
 		if isNew || isAhead {
-			k.addWitness(k.State.GetNode(node).Address.Address, trusted)
+			k.AddWitness(k.State.GetNode(node).Address.Address, trusted)
 		}
 	}
 	k.isWitnessHeard[node] = k.isWitnessHeard[node] || isRecent
@@ -82,7 +60,7 @@ func (k *Keeper) startTrustedClock(wall Offset, votes []Offset) {
 		k.witnessDeadline = k.Now() + witnessTimeout
 	}
 	best := k.findBestWitness(wall)
-	k.awaitsWitness = best == nil && k.getStoredTime() != nil && k.Now() < k.witnessDeadline && k.hasUnheardClock(wall)
+	k.awaitsWitness = best == nil && k.getStoredTime() != nil && k.Now() < k.witnessDeadline && k.hasUnheardProcess()
 	if best == nil {
 		best = k.newOrigin(wall, votes)
 	}
@@ -92,9 +70,9 @@ func (k *Keeper) startTrustedClock(wall Offset, votes []Offset) {
 	}
 }
 
-func (k *Keeper) hasUnheardClock(wall Offset) bool {
-	_, areMembersKnown := k.measureLeadOverMembers(wall)
-	return !areMembersKnown && k.hasMembersOnTwoMachines() || slices.ContainsFunc(k.nodes.ListSessions(), func(session *liveness.Session) bool {
+func (k *Keeper) hasUnheardProcess() bool {
+	hasUnheardMember := slices.ContainsFunc(k.File.Metas, func(member config.Meta) bool { return k.NeedsMemberWitness(member.Name) })
+	return hasUnheardMember || slices.ContainsFunc(k.nodes.ListSessions(), func(session *liveness.Session) bool {
 		return session.MayBeAlive() && !k.isWitnessHeard[session.GetNode()]
 	})
 }

@@ -99,6 +99,8 @@ type peerStatus struct {
 	ClientCount int
 	// WallTime is the result of Config.GetWallTime in the answer to a callback, and otherwise 0.
 	WallTime int64
+	// TrustedTime is likewise the result of Config.GetTrustedTime.
+	TrustedTime []byte `json:",omitempty"`
 	// FirstOwnIndex is likewise the result of Config.GetFirstOwnIndex.
 	FirstOwnIndex uint64
 	// UnreachedPeers lists those of greeting.ProbedPeers that did not answer. It is empty if the member's program dials none.
@@ -197,6 +199,7 @@ func (m *Member) answerGreeting(stream net.Conn) (bool, error) {
 	}
 	if received.IsCallback {
 		own.WallTime, own.FirstOwnIndex = m.config.GetWallTime(), m.config.GetFirstOwnIndex()
+		own.TrustedTime = m.config.GetTrustedTime()
 		own.UnreachedPeers = m.listUnreachedPeers(received.ProbedPeers)
 		return false, writeMessage(stream, own)
 	}

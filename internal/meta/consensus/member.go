@@ -45,6 +45,8 @@ type Config struct {
 	CountClients func() int
 	// GetWallTime, if not nil, returns the Unix nanoseconds for a peer's ReadPeerClock.
 	GetWallTime func() int64
+	// GetTrustedTime, if not nil, returns the state machine's addition to that reading. It must not block.
+	GetTrustedTime func() []byte
 	// GetFirstOwnIndex, if not nil, returns the result of a peer's ReadPeerOwnIndex. It must not block.
 	GetFirstOwnIndex func() uint64
 	// IsRebuild, if not nil, reports whether command replaces the whole state. It must be safe for concurrent use.
@@ -117,6 +119,9 @@ func Start(config Config, machine StateMachine) (*Member, error) {
 	}
 	if config.DecodeStamp == nil {
 		config.DecodeStamp = func([]byte) uint64 { return 0 }
+	}
+	if config.GetTrustedTime == nil {
+		config.GetTrustedTime = func() []byte { return nil }
 	}
 	if config.GetWallTime == nil {
 		config.GetWallTime = func() int64 { return 0 }

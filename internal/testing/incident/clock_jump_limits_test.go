@@ -175,6 +175,7 @@ func TestCorrectionOfTheMembersAfterAnElectionEndsTheirDispute(t *testing.T) {
 func TestMemberThatKeptRunningIsAWitness(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		write := s.writeExpiringKey(time.Hour)
+		s.Run(observationPeriod)
 		s.storeTrustedTime()
 		s.cutPower(s.Nodes...)
 		s.Run(2 * observationPeriod)
@@ -240,5 +241,22 @@ func TestLeaderWhoseMonotonicClockHasStoppedRaisesNoJump(t *testing.T) {
 		s.StopLeaderMonotonicClock(10 * time.Second)
 		s.Run(2 * observationPeriod)
 		require.False(s.t, s.HasClockJump())
+	})
+}
+
+func TestFollowerThatKeptRunningIsAWitness(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		write := s.writeExpiringKey(time.Hour)
+		s.Run(observationPeriod)
+		s.storeTrustedTime()
+		follower := s.GetLeader().MemberWitness
+		s.configureMembers("member0:1")
+		s.restartWithoutWitness(time.Second, func() { s.ShiftAllWallClocks(year) })
+		require.True(s.t, s.GetLeader().NeedsMemberWitness("m1"))
+		s.GetLeader().HandleMemberClock("m1", s.GetTrueWallTime()+int64(year), follower.ContinueTrustedTime(), s.GetLeader().Now())
+		s.Run(observationPeriod)
+		s.requireRefusedRead(write)
+		s.jumpAllClocks(-year)
+		s.requireValues(write)
 	})
 }

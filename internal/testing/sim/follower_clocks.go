@@ -27,9 +27,9 @@ func (c *Cluster) pollMemberClocks() {
 		return
 	}
 	members := c.meta.file.Metas
-	leader.HandleMemberClock(members[0].Name, process.GetWallTime(), process.Now())
+	leader.HandleMemberClock(members[0].Name, process.GetWallTime(), nil, process.Now())
 	for index, follower := range c.wallClocks.followers {
 		wallTime := wallClockOrigin + int64(c.now+c.wallClocks.offset+follower.Error-follower.Delay)
-		leader.HandleMemberClock(members[index+1].Name, wallTime, process.Now()-follower.Delay)
+		leader.HandleMemberClock(members[index+1].Name, wallTime, nil, process.Now()-follower.Delay)
 	}
 }

@@ -132,7 +132,7 @@
   test: TestSmallStepsBetweenCommitsAddUpToAJump
 - name: leader_is_its_own_witness
   file: meta/leader.go
-  text: 'l.clock.AddOwnWitness(&service.timeWitness)'
+  text: 'l.clock.AddWitness("", service.ContinueTrustedTime())'
   replacement: ''
   package: testing/incident
   test: TestMemberThatKeptRunningIsAWitness
@@ -154,3 +154,15 @@
   replacement: '> k.trusted.offset+time.Hour'
   package: testing/incident
   test: TestLeaderWhoseMonotonicClockHasStoppedRaisesNoJump
+- name: follower_is_a_witness
+  file: meta/clustertime/member_clocks.go
+  text: 'k.AddWitness(name, trusted)'
+  replacement: '_ = trusted'
+  package: testing/incident
+  test: TestFollowerThatKeptRunningIsAWitness
+- name: replayed_entry_makes_no_witness
+  file: meta/clustertime/member_witness.go
+  text: ' && now-m.startedAt > 2*maxCommandAge'
+  replacement: ''
+  package: meta/clustertime
+  test: TestMemberContinuesOnlyANewTrustedTime
