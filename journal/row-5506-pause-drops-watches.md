@@ -8,6 +8,9 @@
 
 **Fix.** A connection with watches stays open until its `EXEC`, which answers null, or for the request timeout. It starts no command on a key, so nothing runs late.
 
+The first version accepted a new `WATCH` on that connection, and counted its timeout from the pause. The same test then lost 1 to 6 updates at the close, 4 s later. Such a `WATCH` is now refused,
+and the timeout starts with the connection's next command (`TestPausedConnectionStartsNoFurtherWatch`).
+
 **Rejected:** letting that connection resume its work. The node would have to tell the input from before the pause from later input, also behind a full socket buffer.
 
 **Test.** `TestPauseFailsAWatchedTransactionOnItsOwnConnection`. On real processes, the two libraries lost no update in 8,704 and 2,448 transactions.

@@ -32,7 +32,7 @@ type Event struct {
 	Operation Operation
 	Partition int
 
-	// Ballot and Decree complete the receipt of a change. Time is the primary's wall clock.
+	// Ballot and Decree complete the receipt of a change. Time is the primary's wall clock, without an unconfirmed jump ahead.
 	Ballot, Decree uint64
 	Time           time.Time
 	// RemainingCount is the number of further events of the same transaction. They follow directly, in the same batch.

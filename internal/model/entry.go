@@ -53,6 +53,9 @@ type Entry struct {
 	ExpiresAt ClusterTime
 	// Previous is the binary value that the write replaced, if its client asked for that, or the replies of a transaction. It only answers retries.
 	Previous string
+	// Disputed is the milliseconds by which an unconfirmed jump of the clocks had put Time ahead. Only the feed uses it, and the digest
+	// omits it. It needs ClockJumpVersion.
+	Disputed ClusterTime
 }
 
 // Validate refuses an entry whose effect this version does not know.

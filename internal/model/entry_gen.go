@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, uint64(z.Ballot))
 	o = msgp.AppendUint64(o, uint64(z.Decree))
 	o = msgp.AppendBytes(o, (z.Digest)[:])
@@ -27,6 +27,7 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Existed)
 	o = msgp.AppendInt64(o, int64(z.ExpiresAt))
 	o = msgp.AppendString(o, z.Previous)
+	o = msgp.AppendInt64(o, int64(z.Disputed))
 	return
 }
 
@@ -189,6 +190,18 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0008 int64
+			zb0008, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disputed")
+				return
+			}
+			z.Disputed = ClusterTime(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -203,7 +216,7 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Entry) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Key) + msgp.BytesPrefixSize + len(z.Value) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.StringPrefixSize + len(z.Previous)
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Key) + msgp.BytesPrefixSize + len(z.Value) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.StringPrefixSize + len(z.Previous) + msgp.Int64Size
 	return
 }
 

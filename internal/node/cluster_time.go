@@ -125,6 +125,8 @@ func (h replicaHost) GetWallTime() int64 {
 	return int64(own)
 }
 
+func (h replicaHost) GetDisputedTime() model.ClusterTime { return h.time.disputed }
+
 func (h replicaHost) AwaitClusterTime(expiresAt model.ClusterTime, done func(isSettled bool)) {
 	if h.IsExpiryDisputed(expiresAt) {
 		h.RunAfter(0, func() { done(false) }) // A write that waited until its client's timeout would have an unknown outcome.

@@ -17,6 +17,8 @@ const (
 	prefixTimeout = 4 * time.Second
 	// prefixEvictionDelay replaces prefixTimeout while the port's quota is full. A hello follows its connection at once.
 	prefixEvictionDelay = 25 * time.Millisecond
+	// handshakeEvictionDelay replaces the timeouts of a handshake while a quota is full. Its hello proves nothing.
+	handshakeEvictionDelay = time.Second
 	// tlsHandshakeRecord is the first byte of a TLS connection.
 	tlsHandshakeRecord = 0x16
 )
@@ -61,6 +63,10 @@ func (f *firstPort) sortConn(accepted net.Conn) {
 		admitted = f.clientQuota.Admit(conn)
 	}
 	if admitted != nil {
+		if !isHTTP { // Endpoint.Serve ends this after the handshake.
+			conn.AllowEviction(handshakeEvictionDelay)
+			admitted.AllowEviction(handshakeEvictionDelay)
+		}
 		listener.deliver(admitted)
 		return
 	}

@@ -47,7 +47,7 @@ type FeedElement struct {
 type FeedChange struct {
 	Ballot model.Ballot
 	Decree model.Decree
-	// Time is model.Entry.Time.
+	// Time is model.Entry.Time, less its Disputed.
 	Time      int64
 	Key       []byte `msg:",zerocopy"`
 	Type      model.ValueType

@@ -50,7 +50,7 @@ type connection struct {
 	// readDeadline is zero between commands, and is set by the first read inside one.
 	readDeadline time.Time
 	isInCommand  bool
-	// execDeadline ends awaitsExecAfterPause. It is zero before a pause.
+	// execDeadline ends awaitsExecAfterPause. It is zero until the first command after a pause.
 	execDeadline time.Time
 	// lastArrivalTime is that of the previous command, or zero.
 	lastArrivalTime time.Duration
@@ -101,13 +101,8 @@ func isInterruption(err error) bool {
 // awaitsExecAfterPause reports whether a connection with watches outlasts a pause, to fail their transaction. Libraries
 // would reconnect, and send it without the watches. None of its commands on keys starts meanwhile.
 func (c *connection) awaitsExecAfterPause() bool {
-	if c.transaction.Watches == nil || c.server.pauses.getPeriod() == c.client.period {
-		return false
-	}
-	if c.execDeadline.IsZero() {
-		c.execDeadline = time.Now().Add(c.server.limits.requestTimeout)
-	}
-	return time.Now().Before(c.execDeadline)
+	return c.transaction.Watches != nil && c.server.pauses.getPeriod() != c.client.period &&
+		(c.execDeadline.IsZero() || time.Now().Before(c.execDeadline))
 }
 
 func (c *connection) serveCommands() {
@@ -230,9 +225,11 @@ func (c *connection) noteArrival(command *command) error {
 	command.arrivalTime = c.server.readClock()
 	lateAge, sinceLast := c.server.limits.getLateAge(), command.arrivalTime-c.lastArrivalTime
 	c.lastArrivalTime = command.arrivalTime
-	switch {
-	case c.server.pauses.getPeriodAt(command.arrivalTime) != c.client.period && !c.awaitsExecAfterPause():
+	switch isPaused := c.server.pauses.getPeriodAt(command.arrivalTime) != c.client.period; {
+	case isPaused && !c.awaitsExecAfterPause():
 		return errPaused
+	case isPaused:
+		c.execDeadline = cmp.Or(c.execDeadline, time.Now().Add(c.server.limits.requestTimeout))
 	case sinceLast >= lateAge && c.client.isAbandoned(lateAge):
 		return newRefusal(errAbandoned)
 	case sinceLast >= lateAge:

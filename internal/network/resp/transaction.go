@@ -161,11 +161,12 @@ func (c *connection) planExec(command *command) (reply []byte, err error) {
 		return nil, errors.New("ERR EXEC without MULTI")
 	}
 	c.endTransaction()
-	if open.phase != multiQueuing {
+	switch {
+	case open.phase != multiQueuing:
 		return nil, errAborted
-	} else if open.hasRefusedWatch {
+	case open.hasRefusedWatch:
 		return nil, errWatchRefused
-	} else if !c.execDeadline.IsZero() { // The node was paused since the WATCH.
+	case !c.execDeadline.IsZero(): // The node was paused since the WATCH.
 		return kvcommand.AppendNullArray(nil, uint8(c.protocol)), nil
 	}
 	part := &transactionPart{Transaction: open.Transaction, specs: open.specs, size: heldBytes}
@@ -194,6 +195,8 @@ func handleWatch(c *connection, keys [][]byte) ([]byte, error) {
 		return nil, err
 	} else if c.isIORedisCluster(keys[0]) {
 		return nil, errUnpinnedWatch
+	} else if !c.execDeadline.IsZero() { // The connection may close before the EXEC of a new transaction.
+		return nil, newRefusal(errPaused)
 	}
 	c.pipeline.waitForOperations()
 	watches, err := c.server.router.ReadWatches(c.server.socketCtx, keys, c.server.getRequestTimeout())

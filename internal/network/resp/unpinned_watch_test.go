@@ -62,12 +62,13 @@ func TestPauseFailsAWatchedTransactionOnItsOwnConnection(t *testing.T) {
 	require.Zero(t, f.cluster.GetApplyCount([]byte("key"))+f.cluster.GetApplyCount([]byte("other")))
 }
 
-func TestPauseClosesAConnectionWhoseWatchGetsNoExec(t *testing.T) {
+func TestPausedConnectionStartsNoFurtherWatch(t *testing.T) {
 	f := startFixture(t)
 	client := f.dialServer()
 	client.sendInput("WATCH key\n")
 	client.requireLines(`\+OK`)
 	f.stopClock(maxBusyGap, func() {})
-	f.server.pauses.getPeriod()
+	client.sendInput("WATCH other\n")
+	client.requireLines("-TRYAGAIN .*paused.*")
 	client.requireClosedWithoutReply()
 }

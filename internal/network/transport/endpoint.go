@@ -139,6 +139,9 @@ func (e *Endpoint) Serve(listener net.Listener, handle func(conn net.Conn, peer 
 			}
 			return
 		}
+		for counted, isCounted := accepted.(*QuotaConn); isCounted; counted, isCounted = counted.Socket.(*QuotaConn) {
+			counted.ForbidEviction()
+		}
 		handle(conn, remote.sender, remote.channel)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/kv/command"
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -32,7 +33,8 @@ func AppendChanges(changes []wire.FeedChange, entry *model.Entry) []wire.FeedCha
 
 func newChange(entry *model.Entry, operation model.Operation) wire.FeedChange {
 	change := wire.FeedChange{
-		Ballot: entry.Ballot, Decree: entry.Decree, Time: entry.Time, Key: operation.Key, Type: operation.Type, ExpiresAt: operation.ExpiresAt,
+		Ballot: entry.Ballot, Decree: entry.Decree, Time: entry.Time - int64(entry.Disputed)*int64(time.Millisecond),
+		Key: operation.Key, Type: operation.Type, ExpiresAt: operation.ExpiresAt,
 	}
 	if operation.Type.IsCollection() {
 		header, _ := model.DecodeCollectionHeader(operation.Value) // The entry's digest covers it.

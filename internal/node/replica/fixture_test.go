@@ -89,6 +89,7 @@ func (*testHost) IsLinkBehind(model.NodeID, time.Duration) bool     { return fal
 func (*testHost) WatchPeer(model.NodeID)                            {}
 func (*testHost) HasSpace() bool                                    { return true }
 func (h *testHost) Now() time.Duration                              { return time.Second + h.elapsed }
+func (*testHost) GetDisputedTime() model.ClusterTime                { return 0 }
 func (*testHost) GetWallTime() int64                                { return 0 }
 func (*testHost) Quarantine(wal.LSN, *model.Quarantined)            {}
 func (*testHost) RetainTables(model.PartitionID, []*model.Manifest) {}

@@ -51,6 +51,8 @@ type Host interface {
 	WatchPeer(node model.NodeID)
 	// IsLinkBehind reports whether a late probe shows that entries from before sentAt may still be on their way to node.
 	IsLinkBehind(node model.NodeID, sentAt time.Duration) bool
+	// GetDisputedTime returns the model.Entry.Disputed of a new entry.
+	GetDisputedTime() model.ClusterTime
 	// HasLease reports whether the node's lease is valid now.
 	HasLease() bool
 	// IsIsolated reports whether the isolation timeout has passed since the last renewal.

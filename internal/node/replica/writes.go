@@ -179,6 +179,7 @@ func (r *Replica) canAssignDecree() bool {
 func (r *Replica) assignDecree(entry model.Entry) model.Decree {
 	last := r.log.getLast()
 	entry.Ballot, entry.Decree, entry.Time = r.grantBallot, r.getNextDecree(), r.env.GetWallTime()
+	entry.Disputed = r.env.GetDisputedTime()
 	assertInvariant(entry.Decree <= r.record.DecreeLimit, "no decree exceeds the stored limit")
 	entry.Skipped = entry.Decree - last.Decree - 1
 	entry.Digest = entry.ComputeDigest(r.partition, last.Digest)

@@ -248,3 +248,16 @@ func TestFeedNeedsItsClusterVersion(t *testing.T) {
 		require.Empty(s.t, consumer.Events)
 	})
 }
+
+// A consumer removes expired keys by the time of later changes.
+func TestFeedTimeOmitsAnUnconfirmedJump(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		consumer := s.startCurrentFeed()
+		s.writeKey()
+		s.jumpAllClocks(2 * time.Hour)
+		s.writeKey()
+		s.waitUntil("the feed is current", consumer.IsCurrent)
+		require.Len(s.t, consumer.Events, 2)
+		require.WithinDuration(s.t, consumer.Events[0].Time, consumer.Events[1].Time, time.Minute)
+	})
+}
