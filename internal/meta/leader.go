@@ -248,7 +248,8 @@ func (l *Leader) mayRecover(partition model.PartitionID) bool {
 func (l *Leader) newPlanner() *planner.Planner {
 	return &planner.Planner{Cluster: planner.Cluster{
 		Clock: l.Driver, GetCorrectedWallTime: l.clock.GetCorrectedWallTime, State: l.State, StartedAt: l.StartedAt, GetBallotBase: l.GetBallotBase,
-		IsImpaired: l.nodes.IsImpaired, IsCutOff: l.nodes.IsCutOff, CanStoreEntries: l.nodes.CanStoreEntries, MayBePrimary: l.nodes.MayBePrimary,
+		IsImpaired: l.nodes.IsImpaired, IsCutOff: l.nodes.IsCutOff, IsFarEnd: l.nodes.IsFarEnd,
+		CanStoreEntries: l.nodes.CanStoreEntries, MayBePrimary: l.nodes.MayBePrimary,
 		LacksCopy: l.scheduler.LacksCopy, IsNewCopy: l.scheduler.IsNewCopy, ListUnheardHolders: l.marks.ListUnheardHolders,
 		MayMissMark: l.marks.MayMissMark, IsMarkReached: l.marks.IsReached, FindMarkFenceTime: l.marks.FindFenceTime,
 		MayRecover: l.mayRecover, IsRecoveringMany: l.partitions.IsRecoveringMany,

@@ -122,6 +122,8 @@ const (
 	AwaitedCopyVersion ClusterVersion = 5
 	// ArchiveSpoolVersion permits the files with unarchived entries that exceed a node's memory.
 	ArchiveSpoolVersion ClusterVersion = 5
+	// UnforwardedVersion adds wire.HealthReport.Unforwarded.
+	UnforwardedVersion ClusterVersion = 5
 	// ClockJumpVersion permits the trusted time in wire.TimeAssignment and wire.TimeReport, and the jump of the clocks in the metadata.
 	ClockJumpVersion ClusterVersion = 5
 	// DonationCandidateVersion permits wire.EntryRequest.ID, and with it the other fields of a salvage's requests and replies.

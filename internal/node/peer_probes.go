@@ -68,6 +68,13 @@ func (n *Node) WatchPeer(peer model.NodeID) {
 	}
 }
 
+// WatchPrimary is WatchPeer for a forwarded request. While the node is impaired, the leader may give its clients another primary.
+func (n *Node) WatchPrimary(peer model.NodeID) {
+	if n.WatchPeer(peer); n.isImpaired() && n.GetDefinition().HasVersion(model.UnforwardedVersion) {
+		n.health.report.Unforwarded = insertNode(n.health.report.Unforwarded, peer)
+	}
+}
+
 func (n *Node) listPartners() (partners []model.NodeID) {
 	for _, r := range n.replicas {
 		if r.GetRole() == model.RoleNone {

@@ -144,7 +144,7 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	s.repeatEvent(node.TickInterval, func() {
 		s.metas.tick()
 		for _, peer := range respServer.ListSilentNodes() {
-			s.node.WatchPeer(peer)
+			s.node.WatchPrimary(peer)
 		}
 		if s.node.HasLease() && !s.node.DefersMaintenance() { // Further subscribers would slow a mass recovery and its third copies.
 			startRouting()

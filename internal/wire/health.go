@@ -59,6 +59,8 @@ type HealthReport struct {
 	// Absences and AbsencesAt are those of the newest HealthCheck. A new leader adopts the newest that any node reports.
 	Absences   []PeerDelay
 	AbsencesAt AbsenceStamp
+	// Unforwarded lists the peers for which a forwarded request of a client is overdue. It needs model.UnforwardedVersion.
+	Unforwarded []model.NodeID
 }
 
 // HealthCheck is the leader's verdict on a node, and its request for further observations.

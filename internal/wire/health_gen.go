@@ -244,8 +244,8 @@ func (z *HealthCheck) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HealthReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, uint8(z.Impairment))
 	o = msgp.AppendDuration(o, z.DiskDelay)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.RoundTrips)))
@@ -294,6 +294,14 @@ func (z *HealthReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.AbsencesAt.Term)
 	o = msgp.AppendDuration(o, z.AbsencesAt.Time)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unforwarded)))
+	for za0005 := range z.Unforwarded {
+		o, err = z.Unforwarded[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unforwarded", za0005)
+			return
+		}
+	}
 	return
 }
 
@@ -530,6 +538,27 @@ func (z *HealthReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unforwarded")
+			return
+		}
+		if cap(z.Unforwarded) >= int(zb0011) {
+			z.Unforwarded = (z.Unforwarded)[:zb0011]
+		} else {
+			z.Unforwarded = make([]model.NodeID, zb0011)
+		}
+		for za0005 := range z.Unforwarded {
+			bts, err = z.Unforwarded[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unforwarded", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -560,7 +589,10 @@ func (z *HealthReport) Msgsize() (s int) {
 	for za0004 := range z.Absences {
 		s += 1 + z.Absences[za0004].Node.Msgsize() + msgp.DurationSize
 	}
-	s += 1 + msgp.Uint64Size + msgp.DurationSize
+	s += 1 + msgp.Uint64Size + msgp.DurationSize + msgp.ArrayHeaderSize
+	for za0005 := range z.Unforwarded {
+		s += z.Unforwarded[za0005].Msgsize()
+	}
 	return
 }
 

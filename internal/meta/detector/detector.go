@@ -33,6 +33,7 @@ type nodeState struct {
 	// reportedAt is the time of the last report, and steadySince the end of the last long gap between two.
 	reportedAt, steadySince time.Duration
 	silences                []wire.PeerDelay
+	unforwarded             []model.NodeID
 	delays                  delayHistory
 	// wasFast is set for each signal that has been below its minDelay. isInSlowDomain holds for the last window.
 	wasFast        [signalCount]bool
@@ -63,6 +64,7 @@ type Detector struct {
 	changed      []model.NodeID
 	// splitHealsAt is splitHealingDuration after the last update that found a lasting split.
 	splitHealsAt time.Duration
+	farEnd       farEnd
 }
 
 func (d *Detector) getNode(node model.NodeID) *nodeState {
@@ -93,7 +95,7 @@ func (d *Detector) AddReport(now, lease time.Duration, node model.NodeID, report
 		if !state.hasReported && report.Impairment != wire.ImpairmentNone {
 			d.blameNode(node, report.Impairment, 0)
 		}
-		state.silences = report.Silences
+		state.silences, state.unforwarded = report.Silences, report.Unforwarded
 		d.addDelays(node, report)
 		d.addEchoes(state, report.RoundTrips)
 	}
@@ -141,6 +143,7 @@ func (d *Detector) Update(now time.Duration, conditions Conditions) (changed []m
 		d.blameUnreachable(links, conditions.IsRecovering)
 		d.clearRecovered()
 		d.assignChecks(links)
+		d.updateFarEnd(links)
 	}
 	changed, d.changed = d.changed, nil
 	return changed

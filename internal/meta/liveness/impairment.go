@@ -35,6 +35,7 @@ func (t *Tracker) UpdateImpairments(isRecovering bool, getRebuildRate func(model
 		stored := t.State.GetNode(node)
 		return detector.Location{Zone: stored.Zone, Rack: stored.Address.Rack}
 	}
+	formerEnd, hadFarEnd := t.detector.GetFarEnd()
 	for _, node := range t.detector.Update(t.Now(), conditions) {
 		if t.detector.IsImpaired(node) {
 			t.failures.Impaired++
@@ -45,6 +46,19 @@ func (t *Tracker) UpdateImpairments(isRecovering bool, getRebuildRate func(model
 			t.updateHealth(t.GetSession(node), eventCleared)
 		}
 	}
+	if hadFarEnd && !t.IsFarEnd(formerEnd) {
+		t.observer.PlanPartitions(t.GetSession(formerEnd).ListPartitions())
+	}
+	if farEnd, isKnown := t.detector.GetFarEnd(); isKnown && (!hadFarEnd || farEnd != formerEnd) {
+		t.Logger.Warn("node hands off its primaries, because an impaired node reaches all others", "node", t.GetNodeName(farEnd))
+		t.observer.PlanPartitions(t.GetSession(farEnd).ListPartitions())
+	}
+}
+
+// IsFarEnd reports whether node is the only one that an impaired node does not reach. The standalone clients of that node need other primaries.
+func (t *Tracker) IsFarEnd(node model.NodeID) bool {
+	farEnd, isKnown := t.detector.GetFarEnd()
+	return isKnown && farEnd == node
 }
 
 // IsReportedImpaired reports whether the status names the node as impaired. That lasts through the pauses of a pausing node.

@@ -109,7 +109,7 @@ func (p *Planner) rankPrimary(holder *model.Copy) int {
 		return 4
 	case p.IsDraining(holder.Node):
 		return 3
-	case !p.MayBePrimary(holder.Node):
+	case !p.isFitPrimary(holder.Node):
 		return 2
 	case holder.Role == model.RoleReader:
 		return 0

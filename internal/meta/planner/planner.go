@@ -36,7 +36,7 @@ type Cluster struct {
 	// GetBallotBase returns a ballot above those of every earlier leadership, and below those of this one.
 	GetBallotBase func() model.Ballot
 
-	IsLive, IsImpaired, IsCutOff, HasLocalError, CanStoreEntries, MayBePrimary, IsDraining func(model.NodeID) bool
+	IsLive, IsImpaired, IsCutOff, IsFarEnd, HasLocalError, CanStoreEntries, MayBePrimary, IsDraining func(model.NodeID) bool
 
 	IsRecoveringMany func() bool
 	// MustKeepReserve reports whether a node must leave the write sets that can continue without it.

@@ -44,7 +44,8 @@ func (p *Planner) planServing(record *model.Record) {
 	case slices.ContainsFunc(record.Copies, p.isPresumed):
 		// Each step below counts on the members and learners being alive. A limit is the primary's own request.
 		p.actions.ChangesLimit = p.FindLimitChange(record) != nil
-	case p.planEviction(record, primary), p.planDeletion(record, primary), p.planDrain(record), p.planReserve(record), p.dropLeavingBackups(record):
+	case p.planEviction(record, primary), p.planDeletion(record, primary), p.planDrain(record), p.planReserve(record),
+		p.planFarEndHandoff(record, primary), p.dropLeavingBackups(record):
 	default:
 		p.actions.Step = StepLearners
 	}

@@ -70,6 +70,24 @@ func (p *Planner) planEviction(record *model.Record, primary *model.Copy) bool {
 	return true
 }
 
+// isFitPrimary reports whether node should serve clients, and those of every other node can reach it.
+func (p *Planner) isFitPrimary(node model.NodeID) bool {
+	return p.MayBePrimary(node) && !p.IsFarEnd(node)
+}
+
+// planFarEndHandoff makes a backup of a primary that an impaired node does not reach, and reports whether it did.
+func (p *Planner) planFarEndHandoff(record *model.Record, primary *model.Copy) bool {
+	isSuccessor := func(holder model.Copy) bool {
+		return holder.Role == model.RoleBackup && p.GetLease(holder.Node).IsConnected && p.isFitPrimary(holder.Node) &&
+			p.GetRecentDelay(holder.Node) <= EvidenceTimeout
+	}
+	if !p.IsFarEnd(primary.Node) || !slices.ContainsFunc(record.Copies, isSuccessor) {
+		return false
+	}
+	p.planHandoff(record, "the primary is the only node that an impaired one does not reach")
+	return true
+}
+
 // planDrain moves one role off a draining node, if two members remain without it. It reports whether it did.
 func (p *Planner) planDrain(record *model.Record) bool {
 	index := slices.IndexFunc(record.Copies, func(holder model.Copy) bool {
@@ -115,7 +133,7 @@ func (c *Cluster) ListRemaining(progress *Progress, record *model.Record, exclud
 // the handoff may start now.
 func (p *Planner) requestHandoff(record *model.Record, primary *model.Copy) (isAdmitted bool) {
 	preferred := slices.IndexFunc(record.Copies, func(holder model.Copy) bool {
-		return holder.Role.IsMember() && !holder.Leaving && p.MayBePrimary(holder.Node)
+		return holder.Role.IsMember() && !holder.Leaving && p.isFitPrimary(holder.Node)
 	})
 	if preferred < 0 || record.Copies[preferred].Node == primary.Node || len(record.WriteSet) < model.ReplicaCount {
 		return false

@@ -19,3 +19,6 @@ func (n *Node) ReportRefusals(refusals ...wire.Refusals) {
 
 // ReceiveFromLeader makes the running node handle message at once, as if the metadata leader had sent it.
 func (n *Node) ReceiveFromLeader(message wire.Message) { n.run.node.HandleMetaMessage(message) }
+
+// ReportOverdueForward tells the node's run that primary has not answered a request that it has forwarded.
+func (n *Node) ReportOverdueForward(primary *Node) { n.run.node.WatchPrimary(primary.ID) }

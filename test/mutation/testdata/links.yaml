@@ -34,3 +34,9 @@
   replacement: 'false'
   package: wire
   test: TestClientCannotSendMillionsOfValues
+- name: far_end_hands_off_its_primaries
+  file: meta/planner/serving_handoff.go
+  text: '!p.IsFarEnd(primary.Node) ||'
+  replacement: 'true ||'
+  package: testing/incident
+  test: TestNeitherEndOfABrokenLinkStaysAPrimary
