@@ -15,6 +15,10 @@ const maxUnsortedCount = 8
 // maxIndexedCount bounds the operations of the log that one run indexes and sorts, so that a long log takes several iterations of the event loop.
 const maxIndexedCount = 1 << 15
 
+// MaxLoggedOperationCount is the number of operations above which a log needs a flush, whatever its size. The next primary indexes
+// them, in about 3 µs each, before it runs a transaction.
+const MaxLoggedOperationCount = 1 << 18
+
 // transactionIndex has the state of each table key that the entries before end write, committed or not. An entry costs one map operation
 // for each user's key, and a collection that is only appended to is never sorted.
 type transactionIndex struct {
@@ -65,6 +69,11 @@ func (s *sortedElements) collectNames() map[string]bool {
 		})
 	}
 	return names
+}
+
+// HasLongLog reports whether the last transaction has found over MaxLoggedOperationCount keys and operations on elements in the log.
+func (m *Machine) HasLongLog() bool {
+	return len(m.transactions.keys)+len(m.transactions.links) > MaxLoggedOperationCount
 }
 
 func (x *transactionIndex) reset() { *x = transactionIndex{previousKeyCount: len(x.keys)} }

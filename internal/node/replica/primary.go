@@ -344,6 +344,9 @@ func (r *Replica) tickPrimary(now time.Duration) {
 			r.sendPrepare(follower, wire.Prepare{}, 0)
 		}
 	}
+	if r.machine.HasLongLog() && !primary.checkpoints.IsFlushing() && !r.installer.HasPending() {
+		r.RequestCheckpoint()
+	}
 	r.tickLimit(now)
 	r.expireWrites(now)
 	r.expireReads(now)

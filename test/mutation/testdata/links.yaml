@@ -40,3 +40,9 @@
   replacement: 'true ||'
   package: testing/incident
   test: TestNeitherEndOfABrokenLinkStaysAPrimary
+- name: many_operations_cause_a_flush
+  file: node/replica/primary.go
+  text: 'r.machine.HasLongLog() &&'
+  replacement: 'false &&'
+  package: testing/incident
+  test: TestManySmallOperationsCauseAFlush
