@@ -53,7 +53,7 @@ func (r *Replica) maybeQuarantineReplacedData(source *entryLog, target *model.Ma
 // releaseDisplacedItems removes the items of which the durable checkpoint has neither lost nor deleted a key.
 func (r *Replica) releaseDisplacedItems() {
 	r.displaced = slices.DeleteFunc(r.displaced, func(item displacedItem) bool {
-		isWhole := r.manifestLSN == 0 && !r.damage.HasLostBlocks() && !r.deletions.HasPending()
+		isWhole := r.record != nil && r.manifestLSN == 0 && !r.damage.HasLostBlocks() && !r.deletions.HasPending()
 		return isWhole && len(transfer.ReplaceNil(item.truncation.Manifest).ListMissedApprovals(r.log.manifest)) == 0 &&
 			r.env.ReleaseQuarantine(item.lsn, item.truncation, DescribeDisplacedData(r.partition))
 	})

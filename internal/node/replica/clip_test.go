@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -58,4 +59,12 @@ func TestCopyThatKeepsItsRoleIsNotClipped(t *testing.T) {
 	r.HandleEntryReply(1, &wire.EntryReply{Epoch: record.Epoch, Entries: history[:3], Last: history[3].Position()})
 	r.ApplyRecord(record)
 	require.EqualValues(t, 3, r.GetLastDecree())
+}
+
+// A damaged log may have lost the partition's record, and kept the truncation.
+func TestDisplacedDataOfACopyWithoutARecordStays(t *testing.T) {
+	r := newTestReplica(t)
+	r.Replay(wal.Record{LSN: 1}, &model.LogHeader{Truncation: &model.Truncation{Replaced: true}})
+	r.releaseDisplacedItems()
+	require.Len(t, r.displaced, 1)
 }
