@@ -14,5 +14,30 @@ And a proven `meta rebuild` didn't wait for the lease of a node that answered wi
 **Cost.** One reading of the wall clock for each check of the lease. After a step ahead of its wall clock, a primary asks its backups before each read, and a lone reader refuses, until the next renewal.
 A proven rebuild waits one lease for one replaced disk, and the isolation timeout for more.
 
-**Open.** While both clocks have stopped, nothing on the machine differs from a run without a pause. Only a round trip for each read could tell, which is what a lease exists to avoid.
-`TestPrimaryWhoseClocksHaveAllStopped` is the expected failure. The isolation timeout still uses only the monotonic clock, so that one wrong wall clock can't end a node's service in a metadata outage.
+**Open.** `TestPrimaryWhoseClocksHaveAllStopped` is the expected failure. The isolation timeout still uses only the monotonic clock, so that one wrong wall clock can't end a node's service in a metadata outage.
+
+## No fix exists without a round trip for each read
+
+Take a run in which a primary answers a read without waiting for a message that it has caused after the read arrived. Stop its machine and its clocks just before the read arrives.
+A successor must take over, since the machine may be dead, and it overwrites the key. Resume the machine, deliver the read, and delay every new message.
+The primary has the same state, clock readings and messages as in the first run, so it gives the same answer, which is stale now. Neither a margin nor a further clock on that machine changes this.
+
+## The attempt with a round trip
+
+A primary without a lease already confirms each read with its backups. The attempt took that path always, by two conditions in `replica/reads.go`, and the expected failure passed.
+Of the other scripts only `TestIncident33EveryEarlierLeaseIsWaitedOut` failed, which requires that an isolated primary reads during its lease.
+
+Three nodes on one machine, without TLS, at a load average of about 100 on 32 cores. The first four rows are three alternating runs of `valkey-benchmark -t get`, and the others one run.
+
+| Measure | With the lease | With a round trip |
+| --- | --- | --- |
+| One client, median latency | 0.14 to 0.17 ms | 0.23 to 0.26 ms |
+| One client, CPU time of the nodes for a read | 148 to 172 µs | 249 to 287 µs |
+| 50 clients, reads a second | 14,100 to 16,300 | 9,400 to 13,200 |
+| 50 clients, CPU time for a read | 73 to 81 µs | 100 to 119 µs |
+| Keys of 30 whose reads stall for over 0.25 s when one node is paused | 12 | 30 |
+| Median read of a key that two clients write, with syncs of 100 ms | 0.1 ms | 396 ms |
+
+The last row is inherent in that path: a read without a lease must follow the commit of its key's last entry, which a lone reader may already show.
+The attempt was not kept. It makes every slow disk or backup, which are faults of the model, stall reads, to exclude one that is outside it.
+It was also incomplete: a lone reader has no backups, and would need a round trip to the metadata leader for each read.
