@@ -12,6 +12,6 @@
 
 **Fix.** In a partition with several approvals, a replay records on each key which approvals have been replayed, and the primary enforces the invariant. Plain writes are recorded too while any approval lacks an item from its last write set.
 
-**Tests.** That property test, and `TestReplayOfAnotherApprovalNeedsAReview`.
+**Tests.** That property test, and `TestReplayOfAnotherApprovalNeedsAReview`. Both orders were confirmed on real processes.
 
 **Cost.** Two fields in a replay, and one more small record for each key. If disks return in the reverse order, each key of both losses needs a review.
