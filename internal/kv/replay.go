@@ -394,11 +394,15 @@ func (r *replayRun) checkChange(change *command.Change, isCounter bool) model.Re
 		return model.ReplayOverwritten
 	case change.Effect == command.EffectAssignment && r.mayUndoUnrecordedWrite(key, change):
 		return model.ReplayUnrecordedWrite
+	case change.Effect == command.EffectAppend && r.hasLaterLostAssignment(key, change):
+		return model.ReplayReplacedKey
 	case change.Effect != command.EffectIncrement:
 		return model.ReplayApplied
 	}
 	if copied := decodeNumbers(r.findRecord(key.name, recordCopy, 0).Value); len(copied) > 0 && r.Decree <= model.Decree(copied[0]) {
 		return model.ReplayCopiedCounter
+	} else if r.hasLaterLostAssignment(key, change) {
+		return model.ReplayReplacedKey
 	}
 	if isChanged && change.ElementName != nil {
 		key.mergedNames = append(key.mergedNames, model.HashElementName(change.ElementName))

@@ -77,6 +77,16 @@ func (r *replayRun) mayUndoUnrecordedWrite(key *replayedKey, change *command.Cha
 	return change.ElementName != nil && !change.IsRemoval()
 }
 
+// hasLaterLostAssignment reports whether the replay of a later lost write has assigned the string or the element to which change adds.
+func (r *replayRun) hasLaterLostAssignment(key *replayedKey, change *command.Change) bool {
+	if key.isUnchanged || change.ElementName == nil && key.Type != model.TypeString {
+		return false
+	}
+	target := r.findTarget(key, change)
+	origin, isEarlier := r.findOrigin(key.name, target.GetAssignments().Value.GetDecree())
+	return origin != nil && !isEarlier
+}
+
 // findReplayedLosses returns the range of LossEnd and of those of the replays that have written key since the approval.
 func (r *replayRun) findReplayedLosses(key *replayedKey) (lowest, highest model.Decree) {
 	if r.LossEnd == 0 {

@@ -424,6 +424,19 @@ func TestIncrementOfAnExpiredCounterIsListed(t *testing.T) {
 	require.Equal(t, "undecidable 0", s.runReplay()["n"]+s.runTransaction("n", "EXISTS @n"))
 }
 
+func TestRepeatedReplayKeepsAWithheldIncrementListed(t *testing.T) {
+	t.Parallel()
+	s := newLossScript(t)
+	s.runTransaction("n", fmt.Sprintf("INCRBY @n 100; PEXPIREAT @n %d", time.Now().Add(time.Hour).UnixMilli()))
+	s.killStaleCopy()
+	s.runTransaction("n", "INCR @n; PERSIST @n")
+	s.runTransaction("n", "SET @n 5")
+	s.approveLoss()
+	s.expireKeys("n", "@n")
+	require.Equal(t, "undecidable applied ", s.runReplay()["n"])
+	require.Equal(t, "undecidable already_present 5", s.runReplay()["n"]+s.runTransaction("n", "GET @n"))
+}
+
 func TestWriteThatReadsAnExpiredKeyIsListed(t *testing.T) {
 	t.Parallel()
 	s := newLossScript(t)

@@ -105,3 +105,16 @@ func TestErasedDeleteOfAContradictionIsListedAfterALaterWrite(t *testing.T) {
 	p.lossMark, loss.LastBallot, loss.BestCopy.Decree = 1, lastBallot, p.lastDecree
 	require.Equal(t, "undecidable undecidable undecidable", p.replayItems(Options{}))
 }
+
+// The first replay withholds the addition, whose key has expired, and applies the assignment that had undone it.
+func TestRepeatedReplayAddsNothingToALaterLostAssignment(t *testing.T) {
+	for _, addition := range []string{"INCR k", "APPEND k 1"} {
+		p := newTestPartition(t)
+		p.runScript("SET k 100 PXAT 2000")
+		p.loseWrites(addition+"; PERSIST k, SET k 5", false)
+		p.env.CommittedTime = 3000
+		require.Equal(t, "undecidable applied", p.replayItems(Options{}))
+		require.Equal(t, "undecidable already_present => 5 -1", p.replayItems(Options{})+" => "+p.runCommands(stringQuery))
+		p.cluster.Close()
+	}
+}
