@@ -22,7 +22,7 @@ import (
 //	recordCopy    0                   the lost decree of the last counter that was copied from a checkpoint
 //	recordEntry   0                   the lowest lost decree that has been replayed from a log entry since the approval
 //	recordMerge   0                   the lowest lost decree that has been resent, or replayed after a later write of the key
-//	recordLosses  0                   the lowest and the highest Replay.LossEnd that have been replayed since the approval
+//	recordLosses  0                   the lowest and the highest Replay.LossEnd that have been replayed since the approval; the last one's expiry
 const (
 	recordLost   = 'l'
 	recordOrigin = 'o'
@@ -65,8 +65,8 @@ type replayedKey struct {
 	// mergedNames holds the hashes for recordOrigin.
 	mergedNames []uint64
 	hasCounter  bool
-	// hasGuard is set if the lost transaction has left a collection.
-	hasGuard bool
+	// hasGuard is set if the lost transaction has left a collection, and hasElementChange if it has written a field or a member.
+	hasGuard, hasElementChange bool
 }
 
 // replayRun decides one model.Replay.
@@ -372,6 +372,7 @@ func (r *replayRun) checkChange(change *command.Change, isCounter bool) model.Re
 	isChanged, isUncertain := r.findLaterWrite(key, change, isCounter)
 	isWholeKey := change.Effect == command.EffectAssignment && change.ElementName == nil
 	key.hasCounter = key.hasCounter || isCounter
+	key.hasElementChange = key.hasElementChange || change.ElementName != nil
 	switch {
 	case isCounter && isChanged:
 		return model.ReplayChangedCounter
@@ -476,8 +477,8 @@ func (r *replayRun) addRecords(scopeKey []byte, result model.ReplayResult) {
 			addRecord(key, recordMerge, 0, slices.Min(append(decodeNumbers(r.findRecord(key.name, recordMerge, 0).Value), uint64(r.Decree))))
 		}
 		if r.LossEnd != 0 {
-			lowest, highest := r.findReplayedLosses(key)
-			addRecord(key, recordLosses, 0, uint64(lowest), uint64(highest))
+			lowest, highest, _ := r.findReplayedLosses(key)
+			addRecord(key, recordLosses, 0, uint64(lowest), uint64(highest), uint64(key.lostExpiry))
 		}
 		origin := []uint64{uint64(r.Decree), 0}
 		if result == model.ReplayResent {

@@ -87,24 +87,29 @@ func (r *replayRun) hasLaterLostAssignment(key *replayedKey, change *command.Cha
 	return origin != nil && !isEarlier
 }
 
-// findReplayedLosses returns the range of LossEnd and of those of the replays that have written key since the approval.
-func (r *replayRun) findReplayedLosses(key *replayedKey) (lowest, highest model.Decree) {
+// findReplayedLosses returns the range of LossEnd and of those of the replays that have written key since the approval. If only earlier
+// approvals have, earlierExpiry is what the last of those replays has left.
+func (r *replayRun) findReplayedLosses(key *replayedKey) (lowest, highest model.Decree, earlierExpiry model.ClusterTime) {
 	if r.LossEnd == 0 {
-		return 0, 0
+		return 0, 0, 0
 	}
 	record := r.findRecord(key.name, recordLosses, 0)
-	// A record that this entry adds has no decree yet.
-	if ends := decodeNumbers(record.Value); len(ends) >= 2 && (record.Decree > r.Since || record.Decree == 0) {
-		return min(model.Decree(ends[0]), r.LossEnd), max(model.Decree(ends[1]), r.LossEnd)
+	numbers := decodeNumbers(record.Value)
+	if len(numbers) < 3 || record.Decree != 0 && record.Decree <= r.Since { // A record that this entry adds has no decree yet.
+		return r.LossEnd, r.LossEnd, 0
+	} else if model.Decree(numbers[1]) < r.LossEnd {
+		earlierExpiry = model.ClusterTime(numbers[2])
 	}
-	return r.LossEnd, r.LossEnd
+	return min(model.Decree(numbers[0]), r.LossEnd), max(model.Decree(numbers[1]), r.LossEnd), earlierExpiry
 }
 
 // conflictsWithOtherLoss reports whether the replay would follow that of a later approval, or replace the effect of an earlier one's by a
-// result that lacks it. The items of the other approval may have been purged, so only the partition can tell.
+// result that lacks it. The items of the other approval may have been purged, so only the partition can tell. It also reports an expiry
+// of one approval that has passed, and that a write of the same collection under a later one may have extended in time.
 func (r *replayRun) conflictsWithOtherLoss(key *replayedKey) bool {
-	lowest, highest := r.findReplayedLosses(key)
-	return highest > r.LossEnd || lowest < r.LossEnd && r.HasKeptState
+	lowest, highest, earlierExpiry := r.findReplayedLosses(key)
+	hasExpired := r.PrecedesOtherLoss && r.hasLostExpiryPassed(key) || !key.Exists && earlierExpiry != 0 && r.source.HasPassed(earlierExpiry)
+	return highest > r.LossEnd || lowest < r.LossEnd && r.HasKeptState || hasExpired && (key.hasGuard || key.hasElementChange)
 }
 
 // mayLackInheritance reports whether assignment may be a later write that has not recorded what it has kept.

@@ -44,6 +44,8 @@ type Replay struct {
 	LossEnd Decree
 	// HasKeptState is set if the commands state a value or an expiry that the transaction has only kept or extended from before its loss.
 	HasKeptState bool
+	// PrecedesOtherLoss is set if a later approval has lost a write of one of the keys. That may have extended an expiry which has passed since.
+	PrecedesOtherLoss bool
 }
 
 // ReplayEvidence has the decrees on which the primary bases its decision of a Replay and of those that follow it.
@@ -124,7 +126,7 @@ var replayReasons = [...]string{
 	ReplayInheritedValue:  "a later write, such as an increment, an append or one that its condition has skipped, may have built on the value from before the loss, which the lost write replaces",
 	ReplayInheritedExpiry: "later writes have kept the expiry from before the loss, which the lost write replaces",
 	ReplayUnrecordedWrite: "it may undo a later write that changed nothing, of which there is no record before the approval of a contradiction",
-	ReplayOtherLoss:       "a replay of another approval has written one of its keys, and the later of the two lost writes may lack the effect of the earlier one",
+	ReplayOtherLoss:       "another approval has lost a write of one of its keys, and the later of the two lost writes may lack the effect of the earlier one",
 }
 
 // String returns the reason for the result. That of ReplayApplied is empty.

@@ -38,6 +38,20 @@ func (t *lostTransaction) mayReviveString(key api.Text, older *lostTransaction) 
 	})
 }
 
+// markPredecessorsOfOtherLosses sets Replay.PrecedesOtherLoss in transactions, which are in order.
+func markPredecessorsOfOtherLosses(transactions []*lostTransaction) {
+	lastLosses := map[string]*api.Loss{}
+	for _, t := range slices.Backward(transactions) {
+		for _, key := range t.keys {
+			if last, isKnown := lastLosses[string(key)]; !isKnown {
+				lastLosses[string(key)] = t.loss
+			} else if last != t.loss {
+				t.request.Replay.PrecedesOtherLoss = true
+			}
+		}
+	}
+}
+
 // withholdOutdatedResults applies predatesWrite to transactions, which are in order. It precedes addExpiries, which must not state an
 // outdated expiry: the commands then keep the one that the older write leaves.
 func withholdOutdatedResults(transactions []*lostTransaction) {

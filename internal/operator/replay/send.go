@@ -158,10 +158,11 @@ func (r *lossReplay) sendWrite(ctx context.Context, write *candidate) (Outcome, 
 			return OutcomeUndecidable, err
 		}
 	}
-	// An unchanged key does not suffice after a contradiction.
-	if r.HasTransactions && !write.isInferred && !write.isUncertain && (write.loss.LastBallot != 0 || !r.DryRun && r.mayLackLaterWrites(write)) {
+	// An unchanged key does not suffice after a contradiction, nor an equal one after the replay of another approval.
+	if r.HasTransactions && !write.isInferred && !write.isUncertain && (write.loss.LastBallot != 0 || r.mayLackLaterWrites(write)) {
 		result, err := r.sendAsTransaction(ctx, write)
-		if err != nil || result.Outcome == OutcomeApplied || result.Reason == model.ReplayUnrecordedWrite.String() {
+		if err != nil || result.Outcome == OutcomeApplied ||
+			result.Reason == model.ReplayUnrecordedWrite.String() || result.Reason == model.ReplayOtherLoss.String() {
 			write.reviewReason = result.Reason
 			return result.Outcome, err
 		}

@@ -240,6 +240,7 @@ func (r *lossReplay) listTransactions(entries []*candidate, sources []*lostCheck
 	})
 	r.withholdUndoneIncrements(transactions)
 	withholdOutdatedResults(transactions)
+	markPredecessorsOfOtherLosses(transactions)
 	addExpiries(transactions)
 	return transactions
 }

@@ -89,3 +89,38 @@ func TestReplayOfAnotherApprovalNeedsAReview(t *testing.T) {
 		p.cluster.Close()
 	}
 }
+
+func TestPassedExpiryOfOneLossRemovesNoCollectionThatTheNextHasKept(t *testing.T) {
+	for _, isFlushed := range []bool{false, true} {
+		p := newTestPartition(t)
+		p.runScript("SADD k a")
+		p.loseWrites("SADD k b; PEXPIREAT k 2000", isFlushed)
+		p.loseWrites("SREM k a, SADD k a, PERSIST k", false)
+		p.env.CommittedTime = 3000
+		require.Contains(t, p.replayItems(Options{}), "undecidable")
+		require.Equal(t, "a", p.runCommands("SMEMBERS k"))
+		p.cluster.Close()
+	}
+}
+
+func TestKeyThatExpiresBetweenTheReplaysOfTwoLossesIsListed(t *testing.T) {
+	for _, test := range []struct {
+		kept, first, second string
+		returned            int
+	}{
+		{"SADD k a", "DEL k, SADD k b; PEXPIREAT k 2000", "SREM k a, SADD k c, PERSIST k", 0},
+		{"SET k a PXAT 2000", "DEL k", "SET k b KEEPTTL", 1},
+	} {
+		p := newTestPartition(t)
+		p.runScript(test.kept)
+		p.loseWrites(test.first, false)
+		p.loseWrites(test.second, false)
+		items := p.items
+		p.items, items[1].Node, p.approvals[1].WriteSet = items[test.returned:][:1], "n1", []string{"n1"}
+		require.NotContains(t, p.replayItems(Options{}), "undecidable")
+		p.items, p.env.CommittedTime = items[1-test.returned:][:1], 3000
+		require.Contains(t, p.replayItems(Options{DryRun: true}), "undecidable", "%+v", test)
+		require.Contains(t, p.replayItems(Options{}), "undecidable", "%+v", test)
+		p.cluster.Close()
+	}
+}

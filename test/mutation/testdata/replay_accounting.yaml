@@ -54,8 +54,8 @@
   test: TestSummarizedApprovalIsNoMissingReport
 - name: replay_of_a_stale_copy_is_recorded
   file: operator/replay/send.go
-  text: '&& r.mayLackLaterWrites(write)'
-  replacement: '&& false'
+  text: '|| r.mayLackLaterWrites(write)'
+  replacement: ''
   package: ../test/process
   test: TestReplayOfAStaleCopyBlocksNoLaterLostWrite
 - name: replay_lists_the_delete_of_a_replayed_element
