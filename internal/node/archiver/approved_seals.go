@@ -65,6 +65,8 @@ func (a *Archiver) startSealUpload(upload *sealUpload, record *model.Record) {
 			return err
 		} else if isNeeded, err := a.archive.LacksSeal(record); !isNeeded {
 			return err
+		} else if err := a.archive.CheckSeals(record, &lineage); err != nil {
+			return err
 		} else if err := a.archive.PutLineage(lineage); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -38,6 +39,8 @@ func (a *Archiver) startAudit(s *stream, finish func(error)) {
 		}
 		var audit *archive.Audit
 		uploaded := s.checkpoints.archived
+		// A sync fails if no upload of the replica's tables would supply the keys either.
+		mustHaveKeys := syncGeneration != 0 && archive.HasLostKeys(s.replica.GetManifest())
 		var lineage *model.Lineage
 		if syncGeneration > a.checkedGeneration || a.env.Now() >= a.lineageCheckedAt+max(a.getAuditInterval(), minLineageCheckInterval) {
 			lineage = a.storedLineage
@@ -45,6 +48,8 @@ func (a *Archiver) startAudit(s *stream, finish func(error)) {
 		a.runRequests(func() (err error) {
 			if audit, err = a.archive.AuditPartition(writer, record, through, uploaded); err != nil {
 				return err
+			} else if audit.LacksKeys && mustHaveKeys {
+				return fmt.Errorf("partition %d: %w", record.Partition, archive.ErrLostKeys)
 			}
 			return a.repairLineage(lineage)
 		}, func() {

@@ -24,7 +24,7 @@ func (a *Archiver) startRecord(s *stream, finish func(error)) {
 	checkBranch, mustCheckSeals := a.newBranchCheck(), !s.hasCheckedSeals
 	a.runRequests(func() (err error) {
 		if err = checkBranch(); err == nil && mustCheckSeals {
-			err = a.archive.CheckSeals(record)
+			err = a.archive.CheckSeals(record, &lineage)
 			mustCheckSeals = err != nil
 		}
 		if err == nil && mustCheckBallot {
@@ -104,7 +104,7 @@ func (a *Archiver) newBranchCheck() func() error {
 	}
 	node, lineage, isKnown := a.env.Node, *a.lineage, a.isBranchKnown()
 	return func() error {
-		err := a.archive.CheckBranch(node, &lineage)
+		err := a.archive.CheckBranch(node, &lineage, isKnown)
 		if err == nil && isKnown {
 			a.isBranchChecked.Store(true)
 		}

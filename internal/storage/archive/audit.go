@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -14,6 +15,8 @@ type Audit struct {
 	// Checkpoint is the newest complete one that leads to the decree Head. It is nil if nothing can be restored.
 	Checkpoint *model.Manifest
 	Head       model.Decree
+	// LacksKeys is set if Checkpoint has lost keys, which no older one supplies.
+	LacksKeys bool
 	// SegmentSize is the size of the segments after Checkpoint.
 	SegmentSize int64
 	Tables      TableSet
@@ -80,6 +83,11 @@ func (a *Archive) AuditPartition(writer Writer, record *model.Record, through mo
 		if audit.Checkpoint, err = h.readCheckpoint(audit.Head, maxDecree); err != nil {
 			return nil, err
 		}
+		if audit.Checkpoint != nil && HasLostKeys(audit.Checkpoint) {
+			if audit.LacksKeys, err = index.lacksKeys(); err != nil {
+				return nil, err
+			}
+		}
 	}
 	if newest := audit.Checkpoint; newest != nil && newest.Position == uploaded.Position && newest.DeletionSequence == uploaded.DeletionSequence {
 		digest := uploaded.GetDigest()
@@ -100,6 +108,19 @@ func (a *Archive) AuditPartition(writer Writer, record *model.Record, through mo
 		}
 	}
 	return audit, nil
+}
+
+// ErrLostKeys means that a restore of the newest point would fail.
+var ErrLostKeys = errors.New("the archived checkpoint lacks the keys of a lost block, and no older one has them; `salvor diagnose` shows the loss")
+
+// lacksKeys reports whether each checkpoint that leads to the head has lost keys.
+func (x *Index) lacksKeys() (bool, error) {
+	head, found := x.GetHead()
+	if !found {
+		return false, nil
+	}
+	manifest, err := x.ReadCheckpoint(head.Position.Decree)
+	return err == nil && manifest != nil && HasLostKeys(manifest), err
 }
 
 // hasIntactRecord reads each copy of the record that writer has stored at epoch. The listing itself has used the caller's record.

@@ -11,19 +11,68 @@ import (
 // A cluster that starts from disk images has the name of the original's archive, and its elections can give it the higher ballots.
 //
 // Invariant: only an approval or a rebuild of the metadata lets a record displace archived history. Without one, the copy that has
-// used the archive first keeps it.
+// used the archive first keeps it. A copy that has been refused stays so until a forced rebuild, whose reports alone cover other branches.
 
 // ErrCloned refuses a writer whose cluster has continued from an earlier state than the archived one, without noticing.
 var ErrCloned = errors.New("another copy of this cluster has continued the archive, or this cluster's disks were restored from images; " +
 	"`salvor restore` gives the archived history, and `salvor settings set archive=URL` gives this cluster a new archive")
 
+// refusalKey marks the leadership with BallotBase as one of a refused copy. Nothing deletes the marker.
+type refusalKey struct {
+	BallotBase model.Ballot
+	// Scope is refusedSeals or refusedBranch.
+	Scope uint64
+}
+
+const (
+	// refusedSeals concerns only the records that displace archived entries. The original may have the same leadership.
+	refusedSeals uint64 = iota
+	// refusedBranch concerns every record.
+	refusedBranch
+)
+
+func (refusalKey) getKind() string { return ".refusal" }
+
+// rememberRefusal stores a marker if err is ErrCloned and objects, which are those beside the lineages, have none for lineage.
+func (a *Archive) rememberRefusal(objects []Object, lineage *model.Lineage, scope uint64, err error) error {
+	if !errors.Is(err, ErrCloned) || lineage.GetEpoch().IsZero() || hasRefusal(objects, lineage, scope) {
+		return err
+	}
+	name := formatName(a.getLineageDirectory(), refusalKey{lineage.Last.BallotBase, scope})
+	_ = a.putObject(name, encodeEnvelope(&model.Record{})) // The next refusal repeats it.
+	return err
+}
+
+// hasRefusal reports whether objects have a marker of scope for a leadership of lineage that no forced rebuild has followed.
+func hasRefusal(objects []Object, lineage *model.Lineage, scope uint64) bool {
+	return slices.ContainsFunc(selectObjects[refusalKey](objects), func(marker keyedObject[refusalKey]) bool {
+		return marker.key.Scope == scope && lineage.MayHaveIssued(marker.key.BallotBase) &&
+			!slices.ContainsFunc(lineage.ListForcedRebuilds(), func(rebuild model.Leadership) bool { return rebuild.BallotBase > marker.key.BallotBase })
+	})
+}
+
+var errRefusedBefore = fmt.Errorf("the archive has refused this cluster before: %w", ErrCloned)
+
 // CheckBranch returns ErrCloned if the archive shows a metadata entry of the service epoch of lineage that lineage has passed over.
-// It reads the lineages, and the last batch of each run of node.
-func (a *Archive) CheckBranch(node model.NodeID, lineage *model.Lineage) error {
+// It reads the lineages, and the last batch of each run of node. If lineage isCurrent, a refusal outlasts a proven rebuild.
+func (a *Archive) CheckBranch(node model.NodeID, lineage *model.Lineage, isCurrent bool) error {
 	if lineage.GetEpoch().IsZero() {
 		return nil
 	}
-	stored, err := a.ReadLineages()
+	objects, err := listObjects(a.store, a.getLineageDirectory())
+	if err != nil {
+		return err
+	}
+	if err = a.checkPassedEntries(objects, node, lineage); err == nil && hasRefusal(objects, lineage, refusedBranch) {
+		return errRefusedBefore
+	} else if !isCurrent {
+		return err
+	}
+	return a.rememberRefusal(objects, lineage, refusedBranch, err)
+}
+
+func (a *Archive) checkPassedEntries(objects []Object, node model.NodeID, lineage *model.Lineage) error {
+	stored, err := a.readLineages(selectObjects[lineageKey](objects))
 	if err != nil {
 		return err
 	}
@@ -52,7 +101,8 @@ func (a *Archive) CheckBranch(node model.NodeID, lineage *model.Lineage) error {
 }
 
 // CheckSeals returns ErrCloned if record would make archived entries void, which are committed, and no approval has given them up.
-func (a *Archive) CheckSeals(record *model.Record) error {
+// An approval after a refusal has not: its report was made from an archive that the refused seal had clipped.
+func (a *Archive) CheckSeals(record *model.Record, lineage *model.Lineage) error {
 	index, err := a.ReadIndex(record.Partition, nil)
 	if err != nil || index.GetRecord() == nil || index.GetRecord().Ballot >= record.Ballot {
 		return ignoreDamage(err)
@@ -61,9 +111,18 @@ func (a *Archive) CheckSeals(record *model.Record) error {
 		return nil // PutLineage refuses the members that a rebuild has replaced.
 	}
 	end := index.GetEnd().Position
-	isApproved := slices.ContainsFunc(record.Seals, func(seal model.Seal) bool { return seal.Approved && seal.Fence > end.Ballot })
-	if record.IsVoid(end) && !isApproved && len(record.Contradictions) <= len(index.GetRecord().Contradictions) {
-		return fmt.Errorf("the archive has decree %d of partition %d, which this cluster lacks: %w", end.Decree, record.Partition, ErrCloned)
+	if record.IsValid(end, 0) || len(record.Contradictions) > len(index.GetRecord().Contradictions) {
+		return nil
 	}
-	return nil
+	objects, err := listObjects(a.store, a.getLineageDirectory())
+	if err != nil {
+		return err
+	}
+	isApproved := slices.ContainsFunc(record.Seals, func(seal model.Seal) bool { return seal.Approved && seal.Fence > end.Ballot })
+	// A seal that has been pruned may have made end void too, but only an earlier refusal shows that.
+	if (isApproved || !record.IsVoid(end)) && !hasRefusal(objects, lineage, refusedSeals) {
+		return nil
+	}
+	err = fmt.Errorf("the archive has decree %d of partition %d, which this cluster lacks: %w", end.Decree, record.Partition, ErrCloned)
+	return a.rememberRefusal(objects, lineage, refusedSeals, err)
 }

@@ -90,13 +90,14 @@ func (a *Archive) VerifyPartition(partition model.PartitionID, result *Verificat
 			return err
 		}})
 	}
-	checkIndexes := map[string]int{}
+	checkIndexes, hasLostKeys := map[string]int{}, false
 	for _, checkpoint := range selectObjects[checkpointKey](objects) {
 		manifest, err := a.readManifest(checkpoint)
 		if IsDamage(err) { // As in runChecks.
 			manifest, err = a.readManifest(checkpoint)
 		}
 		checks = append(checks, objectCheck{checkpoint.Object, []string{checkpoint.Name}, func() error { return err }})
+		hasLostKeys = hasLostKeys || err == nil && HasLostKeys(manifest)
 		for _, file := range manifest.Files {
 			if name := a.getTableName(partition, &file); err == nil && checkIndexes[name] > 0 {
 				check := &checks[checkIndexes[name]]
@@ -113,7 +114,25 @@ func (a *Archive) VerifyPartition(partition model.PartitionID, result *Verificat
 			}
 		}
 	}
-	return a.runChecks(directory, checks, result)
+	if err := a.runChecks(directory, checks, result); err != nil || !hasLostKeys {
+		return err
+	}
+	return a.verifyKeys(partition, result)
+}
+
+// verifyKeys adds a problem if the newest point of partition lacks keys.
+func (a *Archive) verifyKeys(partition model.PartitionID, result *Verification) error {
+	index, err := a.ReadIndex(partition, nil)
+	if err != nil {
+		return ignoreDamage(err)
+	}
+	lacksKeys, err := index.lacksKeys()
+	if lacksKeys {
+		result.mutex.Lock()
+		defer result.mutex.Unlock()
+		result.Problems = append(result.Problems, Problem{Name: a.getPartitionDirectory(partition), Err: ErrLostKeys})
+	}
+	return ignoreDamage(err)
 }
 
 // VerifyBatches checks every digest of the node's batches.
