@@ -8,7 +8,7 @@
 **Cause.** The leader and the nodes had separate formulas. A target kept a sixth of its data free, which exceeds the eighth that a large node reserves. But the reserve also has up to 16 MiB for a step of a merge,
 a sixteenth of `log_size`, the unflushed entries and a hysteresis. On a small disk those decide, so the leader even gave copies to nodes that were already full.
 
-**Fix.** Both use one formula. A third or moved copy is admitted only if its target would accept values afterwards, even after a refusal and with a full memory table. The spare bytes of `status` follow it.
+**Fix.** Both use one formula. A third or moved copy is admitted only if its target would accept values afterwards, even after a refusal and with a full log and memory table. The spare bytes of `status` follow it.
 A second copy, and a node's own copies, may still take the reserve: a partition with one copy refuses deletes too.
 
 | Build, on real processes | Third copies | Writes in the minute after the loss |
@@ -18,4 +18,4 @@ A second copy, and a node's own copies, may still take the reserve: a partition 
 
 **Test.** `TestThirdCopiesLeaveTheReserveOfTheirTargets`.
 
-**Cost.** On nearly full disks below a few gigabytes, more partitions stay at two copies until space is added.
+**Cost.** On nearly full disks below about 10 GB, more partitions stay at two copies until space is added.

@@ -36,11 +36,13 @@ func newLogLimits(settings *config.Settings) logLimits {
 }
 
 // leavesReserve reports whether a node with copyCount copies of storedBytes would accept values, even after a refusal and with as many
-// unflushed entries as it permits. The fixed parts of the reserve exceed the headroom of computeSpareBytes on a disk below a few gigabytes.
+// log records and unflushed entries as it permits. The fixed parts of the reserve exceed the headroom of computeSpareBytes on a disk below about 10 GB.
 func (l logLimits) leavesReserve(freeBytes, storedBytes int64, copyCount int) bool {
 	reserve := model.GetMergeReserve(storedBytes, copyCount) + l.logSize/model.ReserveLogDivisor
+	// freeBytes may have been measured just after a reclamation of the log.
+	logBytes := min(l.logSize, freeBytes/model.LogSpaceDivisor)
 	unflushedBytes := min(l.memoryTableSize, freeBytes/model.LogSpaceDivisor/2)
-	return freeBytes-unflushedBytes >= reserve+model.GetReserveHysteresis(reserve)
+	return freeBytes-logBytes-unflushedBytes >= reserve+model.GetReserveHysteresis(reserve)
 }
 
 // EstimateSpareBytes returns how many bytes of new copies a node can take if its copyCount copies have one size.

@@ -170,7 +170,7 @@ func (a *ArchiveRestorer) checkRecordsEmpty() error {
 				"if the cluster has had no write, approve the reports of `salvor diagnose`, and repeat the restore", record.Partition)
 		}
 		if hasWrites || !record.Sealed && !slices.ContainsFunc(record.WriteSet, a.State.HasGeneration) {
-			return fmt.Errorf("partition %d has had writes or has lost its copies, so nothing was changed; a restore needs a new cluster", record.Partition)
+			return fmt.Errorf("partition %d has had writes, flushes or merges, or has lost its copies, so nothing was changed; a restore needs a new cluster", record.Partition)
 		}
 	}
 	return nil
@@ -199,7 +199,12 @@ func (a *ArchiveRestorer) checkCopiesEmpty(ballotLead model.Ballot, done func(er
 	}, operation.TaskTimeout, func(_ model.NodeID, message wire.Message) {
 		if reply, isEvidence := message.(*wire.FenceReply); isEvidence {
 			for _, evidence := range reply.Evidence {
-				if getLastDecree(&evidence) > a.getRestoredPosition(evidence.Partition).Decree {
+				switch {
+				case getLastDecree(&evidence) <= a.getRestoredPosition(evidence.Partition).Decree:
+				case evidence.HasOnlyRestoredWrites:
+					refusal = cmp.Or(refusal, fmt.Errorf("partition %d has flushed or merged its tables since its restore, so nothing was changed; "+
+						"another restore needs a new cluster", evidence.Partition))
+				default:
 					refusal = fmt.Errorf("partition %d has had writes, so nothing was changed; a restore needs a new cluster", evidence.Partition)
 				}
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -59,7 +60,8 @@ func TestDeletesFreeAFullClusterThatHasNoRoomForAMerge(t *testing.T) {
 		tableSize := s.getManifest().GetSize()
 		s.WithArguments(history.Arguments{TTL: time.Hour}, func() {
 			for _, write := range writes[:2] {
-				require.Equal(s.t, wire.StatusTryAgain, s.Request(s.a.ID, wire.OperationExpire, write.Key).Response.Status)
+				status := s.Request(s.a.ID, wire.OperationExpire, write.Key).Response.Status
+				knownbug.ExpectSymptom(s.t, 180, status == wire.StatusTryAgain, "EXPIRE waits for a merge that has no room")
 				runWithFullDisks()
 			}
 		})

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 // The disk holds the partition one and a half times, and a merge has replaced every table of its copy.
@@ -16,7 +18,7 @@ func TestCopyWithoutSpaceForItsMergedTablesRaisesAnAlarm(t *testing.T) {
 		s.c.Disk.SetFreeBytes(new(int64(filledSize / 2)))
 		s.startNodes(s.c)
 		isHealthy := s.RunUntil(waitTimeout, s.IsHealthy)
-		require.False(s.t, isHealthy, "no node has space for the merged tables")
+		knownbug.ExpectSymptom(s.t, 200, !isHealthy, "a copy cannot replace its tables in steps, so it needs space for both sets")
 		s.waitForAlarm("a copy receives nothing")
 		s.c.Disk.SetFreeBytes(nil)
 		s.verifyLosslessRecovery()

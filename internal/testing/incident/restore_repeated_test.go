@@ -54,6 +54,6 @@ func TestUnfinishedRestoreMovesAfterAFlushOfAFinishedPartition(t *testing.T) {
 		})
 		target.Run(observationPeriod)
 		err := target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest))
-		knownbug.ExpectSymptom(s.t, 2603, err != nil && strings.Contains(err.Error(), "has had writes"), "a flush counts as a client's write")
+		knownbug.ExpectSymptom(s.t, 2603, err != nil && strings.Contains(err.Error(), "has flushed or merged"), "a flush keeps the restore from moving")
 	})
 }
