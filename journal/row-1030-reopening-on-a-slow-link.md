@@ -10,7 +10,7 @@
 **Fix.**
 
 - `admission.LinkLimit` belongs to the node, and counts the bytes for each peer that no echo has confirmed. Once a probe has waited for ten ticks while the peer was heard,
-  it admits only what the link has proven to carry in 0.75 s. It only refuses writes, so it cannot block replication. A window in the sender was rejected: it must start small, which slows every burst.
+  it admits only what the link has proven to carry in 0.75 s. One small write of an idle partition is exempt, because a busy one starved those. It only refuses writes, so it cannot block replication. A window in the sender was rejected: it must start small, which slows every burst.
 - A new backup asks for a resend only if it has refused a `Prepare` of its ballot. The primary ignores the request in a probe's answer if the follower has all that preceded the probe,
   and a repeated one while the link is behind. A wrong guess costs one probe interval.
 

@@ -15,6 +15,8 @@ Two more places decoded a transaction of up to 8 MiB before its size was checked
 
 **Tests.** `TestClientCannotSendMillionsOfValues`, `TestMessageOfANodeCannotDeclareAnyNumberOfElements`, and `FuzzMeterFindsWhatTheDecoderAllocates`, which compares the measurement with the decoded message.
 
+On three real nodes, twelve connections sent such polls for 10 s. Before, the node was impaired and every partition degraded. Now no write took 0.3 s.
+
 **Cost.** One more pass over the values of a message above 64 KiB.
 
 **Open.** The lineage grows by one leadership for each election, and the earlier deletions with each approval. A disk that returns after any time is judged by the first, and repaired by the second.

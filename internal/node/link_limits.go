@@ -10,6 +10,9 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
+// A partition without a pending entry may take one write of maxUnlimitedWriteSize bytes, so that a backlog of others only delays it.
+const maxUnlimitedWriteSize = 2 << 10
+
 // linkLimits bounds the queues of the node's live connections.
 type linkLimits struct {
 	// byPeer has an element for each peer up to the highest that has been sent entries.
@@ -75,6 +78,9 @@ func (n *Node) admitsToLinks(r *replica.Replica, size int) bool {
 		return r.AwaitsFollower(func(follower model.NodeID, _ time.Duration) bool { return follower == peer })
 	}
 	links := &n.links
+	if len(links.limited) == 0 || size <= maxUnlimitedWriteSize && r.GetCommitted().Decree == r.GetLastDecree() {
+		return true
+	}
 	if slices.ContainsFunc(links.limited, func(peer model.NodeID) bool {
 		return isAwaited(peer) && !links.byPeer[peer].AdmitsWrite(n.driver.Now())
 	}) {

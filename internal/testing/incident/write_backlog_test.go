@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
@@ -130,6 +131,26 @@ func TestReopeningOnASlowLinkWithABacklog(t *testing.T) {
 		s.c.Start()
 		s.Run(time.Minute)
 		s.verifyLosslessRecovery()
+	})
+}
+
+func TestBackloggedLinkTakesTheSmallWriteOfAnIdlePartition(t *testing.T) {
+	options := backlogOptions
+	options.Partitions = 6
+	runScript(t, options, func(s *scenario) {
+		idle := model.PartitionID(1)
+		for s.GetState().Partitions[idle].Record.FindServer().Node != s.a.ID {
+			idle++
+		}
+		s.SetValueSize(16 << 10)
+		s.setLinkRates(80 << 10)
+		for range 12 {
+			s.RouteWrite(wire.OperationSet, s.newKey(0), respTimeout)
+		}
+		s.Run(1600 * time.Millisecond)
+		require.Equal(s.t, wire.OverloadedPartitionDetail, s.Request(s.a.ID, wire.OperationSet, s.newKey(idle)).Response.Detail, "a large write")
+		s.SetValueSize(16)
+		require.True(s.t, s.Request(s.a.ID, wire.OperationSet, s.newKey(idle)).IsOK(), "a small write")
 	})
 }
 
