@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"reflect"
+	"strconv"
 	"time"
 
 	kvcommand "github.com/pinecrest-freight/salvor/internal/kv/command"
@@ -125,7 +126,10 @@ func formatArgument(argument any) (text []byte, isValid bool) {
 		return []byte(argument), true
 	}
 	value := reflect.ValueOf(argument)
-	return fmt.Append(nil, argument), (value.CanInt() || value.CanUint() || value.CanFloat()) && value.Type().PkgPath() == ""
+	if value.CanFloat() {
+		return strconv.AppendFloat(nil, value.Float(), 'f', -1, value.Type().Bits()), value.Type().PkgPath() == ""
+	}
+	return fmt.Append(nil, argument), (value.CanInt() || value.CanUint()) && value.Type().PkgPath() == ""
 }
 
 func (c *Client) newTransactionResult(key []byte, commandCount int, response *wire.Response, err error) TransactionResult {

@@ -7,6 +7,7 @@
 **Cause.** [Row 3301](row-3301-replay-of-a-stale-copy-blocks-later-writes.md) records a replayed write only while its own approval lacks an item from the last write set.
 
 **Fix.** It is also recorded while any other approval lacks one. [Row 5411](row-5411-replays-of-two-approvals.md) has the remaining cases.
+Each approval needs the items of two members, since one may have lost synced writes (`TestReplayFromOneMemberOfAWriteSetBlocksNoWriteOfTheOther`).
 
 **Test.** `TestReplayOfAnEarlierApprovalBlocksNoWriteOfALaterOne`. The finder's script passes.
 

@@ -118,3 +118,18 @@ func TestRepeatedReplayAddsNothingToALaterLostAssignment(t *testing.T) {
 		p.cluster.Close()
 	}
 }
+
+// The disk of n0 has lost a synced write, and returns first.
+func TestReplayFromOneMemberOfAWriteSetBlocksNoWriteOfTheOther(t *testing.T) {
+	p := newTestPartition(t)
+	defer p.cluster.Close()
+	p.runScript("SET k kept")
+	p.loseWrites("DEL k, SET k newest", false)
+	p.approvals[0].WriteSet = []string{"n0", "n1"}
+	complete, page := p.items[0], p.pages["0e"]
+	p.items[0].LastDecree, p.pages["0e"] = complete.LastDecree-1, &api.QuarantinePage{Writes: page.Writes[:1]}
+	require.Equal(t, "applied", p.replayItems(Options{}))
+	complete.Node = "n1"
+	p.items[0], p.pages["0e"] = complete, page
+	require.Equal(t, "superseded applied => newest -1", p.replayItems(Options{})+" => "+p.runCommands(stringQuery))
+}

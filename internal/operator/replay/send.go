@@ -193,14 +193,21 @@ func (r *lossReplay) sendWrite(ctx context.Context, write *candidate) (Outcome, 
 	return r.decideChangedKey(ctx, write)
 }
 
-// mayLackLaterWrites reports whether the loss of write, or another one, has no item from its last write set. A disk with a further write of the
-// key may then still return, and its replay must be able to tell this one from a client's write.
+// mayLackLaterWrites reports whether the loss of write, or another one, lacks the items of two members of its last write set, one of which may
+// have lost synced writes. A disk with a further write of the key may then still return, and its replay must be able to tell this one
+// from a client's write.
 func (r *lossReplay) mayLackLaterWrites(write *candidate) bool {
 	return slices.ContainsFunc(r.Approvals, func(approval api.Event) bool {
-		loss := approval.Loss
-		return loss != nil && loss.LastDecree != 0 && !slices.ContainsFunc(r.Items, func(item api.QuarantineItem) bool {
-			return slices.Contains(approval.WriteSet, item.Node) && (loss == write.loss || loss.FirstDecree <= item.LastDecree && item.LastDecree <= loss.LastDecree)
-		})
+		loss, members := approval.Loss, map[string]bool{}
+		if loss == nil || loss.LastDecree == 0 {
+			return false
+		}
+		for _, item := range r.Items {
+			if slices.Contains(approval.WriteSet, item.Node) && (loss == write.loss || loss.FirstDecree <= item.LastDecree && item.LastDecree <= loss.LastDecree) {
+				members[item.Node] = true
+			}
+		}
+		return len(members) < min(2, max(1, len(approval.WriteSet)))
 	})
 }
 
