@@ -6,8 +6,8 @@
 
 **Cause.** The replay recognizes an expired input by a different reply, and that of `SETRANGE` was the same.
 
-**Fix.** `SETRANGE` of a key whose removal is stored is `undecidable`.
+**Fix.** `SETRANGE` of an absent key is `undecidable`, unless its offset is 0. A merge may have erased the expired record, so the replay cannot ask for that.
 
 **Test.** `TestOnlyAnAssignmentSupersedesALostWrite`.
 
-**Cost.** So is one that had created a deleted key again.
+**Cost.** So is one that had created its key.

@@ -190,17 +190,19 @@ func (r *replayRun) hasExpiredInput(commands [][][]byte, replies []byte) bool {
 	if r.ResultHash == 0 || r.HasGap || slices.ContainsFunc(r.keys, func(key *replayedKey) bool { return !key.isUnchanged }) {
 		return false
 	}
-	hash, isDependent := uint64(1), false
+	hash, isDependent, isCreated := uint64(1), false, map[*replayedKey]bool{}
 	for _, words := range commands {
 		var reply []byte
 		reply, replies = command.CutReplies(replies, 1)
 		hash += command.HashCumulativeReply(words, reply)
 		for _, change := range command.SplitChanges(words) {
 			isDependent = isDependent || change.Effect == command.EffectDependent
-			// The reply of SETRANGE does not show the bytes that it has kept.
-			if key := r.keysByName[string(change.Words[1])]; command.IsKeyword(words[0], "SETRANGE") && !key.Exists && !key.IsDecreeBound {
+			// The reply of SETRANGE does not show the bytes that it has kept before its offset.
+			key := r.keysByName[string(change.Words[1])]
+			if command.IsKeyword(words[0], "SETRANGE") && string(words[2]) != "0" && !key.Exists && !isCreated[key] {
 				return true
 			}
+			isCreated[key] = true
 			if name := change.Words[1]; change.Effect == command.EffectExpiry && string(reply) == ":0\r\n" &&
 				!r.keysByName[string(name)].Exists && r.view.OpenKey(name).GetType() == model.TypeNone {
 				return true

@@ -61,6 +61,8 @@ func TestOnlyAnAssignmentSupersedesALostWrite(t *testing.T) {
 		"expiry of a drained hash":   {"HSET k a x; PEXPIREAT k 5000", "HDEL k a", "HSET k b x", "HKEYS k; PEXPIRETIME k", "undecidable => a b 5000", ""},
 		"string over an emptied key": {"HSET k a x", "SET k new", "HDEL k a", "", "undecidable => -2", ""},
 		"range of an expired key":    {"SET k abc PXAT 2000", "SETRANGE k 2 x; PERSIST k", "", "", "undecidable => -2", "applied => abx -1"},
+		"range of an erased key":     {"", "SETRANGE k 2 x", "", "STRLEN k;", "undecidable => 0", "applied => 3"},
+		"range of a new key":         {"DEL k", "SETRANGE k 0 ab; SETRANGE k 2 x", "", "", "applied => abx -1", ""},
 		"skipped higher score":       {"ZADD k 9 m 1 n", "ZREM k m", "ZADD k GT 5 m", "ZSCORE k m", "undecidable => 9", ""},
 		"skipped absent member":      {"ZADD k 1 n", "ZADD k 1 m", "ZADD k XX 5 m, ZINCRBY k 1 m", "ZSCORE k m", "undecidable => 1", ""},
 		"skipped update":             {"ZADD k 1 n", "ZADD k 1 m", "ZADD k XX 5 m", "ZCARD k", "undecidable => 1", ""},
