@@ -14,7 +14,7 @@ A second copy, and a node's own copies, may still take the reserve: a partition 
 | Build, on real processes | Third copies | Writes in the minute after the loss |
 | --- | --- | --- |
 | 76fac1a5 | 170 of 192 | All refused from the third 10 s on |
-| This fix | 2 of 192, and `rebuild_lacks_space` | None refused |
+| This fix | 0 of 192, and `rebuild_lacks_space` | None refused |
 
 **Test.** `TestThirdCopiesLeaveTheReserveOfTheirTargets`.
 

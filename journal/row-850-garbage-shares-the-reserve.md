@@ -44,3 +44,19 @@ The suspicion that a learner never catches up on a disk over 75% full was partly
 The margin now follows the size of the fetches. And from a weight of 8 a merge ended the pin of a running copy, which then started again.
 
 **Costs.** Inserts that have not been sampled count as garbage, so a filling node refuses values up to about 2% later (calculated). While garbage is in the reserve, half of it is free for deletes until merges have run.
+
+## Confirmation on real processes
+
+A later check ran `bench/node-loss.sh 4 30 RATE`, a third of the size above, on 32 cores with 60 to 150 runnable threads. Each row is one run.
+
+| Build | Disks | Writes a second | Three copies within | Failed writes |
+| --- | --- | --- | --- | --- |
+| 76fac1a5 | 73% | 7,500 | 133 s | None for 30 s, then 6 to 90%, mostly `READONLY`, also after the rebuild |
+| With the reserve in the admission of copies | 66% | 3,000 | 110 s | 0 after the rebuild |
+| The same | 73% | 3,000 | Not within 300 s | None for 100 s, then up to 57% in single periods of 5 s |
+| With room for the log too ([row 2417](row-2417-third-copies-take-the-reserve.md)) | 73% | 3,000 | 23 s | 0 |
+
+So the fix of this row was incomplete on disks of 500 MB: the leader admitted copies into the reserve. The last run had a less busy machine than the others. The size of 12 MB was not repeated.
+
+**`READONLY` for a second after a power cut** has another cause. Five nodes of 150 MB with about 6 MB above their reserves refused up to 6% of the writes in the 5 s after 3 of 4 cuts. With 10 MB more, 4 of 4 cuts refused none.
+A trace showed up to 14 MB of tables outside the checkpoints two seconds after the start, from a burst of merges that left less garbage than usual. The disk is then really in its reserve, so that refusal stays.
