@@ -73,3 +73,4 @@ On real processes, one of four nodes had a tmpfs with 150 MB free, and another w
 **Tests.** `TestOneFullDiskInAWriteSetOfTwoStillAcceptsDeletes`, `TestWriteSetOfThreeLeavesTheReserveToAWriteSetOfTwo` and `TestExpireWaitsForTheSpaceOfABackup`.
 
 **Cost.** Two fields of cluster version 5. While a peer is down, a nearly full node leaves its healthy write sets earlier. A disk that has lost its reserve before the peer stops has none to keep.
+After its own restart the node may catch up on other partitions before the leader knows its state; in one run that took 8 of its 16 MB, and deletes still worked.

@@ -52,7 +52,7 @@ A later check ran `bench/node-loss.sh 4 30 RATE`, a third of the size above, on 
 | Build | Disks | Writes a second | Three copies within | Failed writes |
 | --- | --- | --- | --- | --- |
 | 76fac1a5 | 73% | 7,500 | 133 s | None for 30 s, then 6 to 90%, mostly `READONLY`, also after the rebuild |
-| With the reserve in the admission of copies | 66% | 3,000 | 110 s | 0 after the rebuild |
+| With the reserve in the admission of copies | 66% | 3,000 | 110 s | 0 |
 | The same | 73% | 3,000 | Not within 300 s | None for 100 s, then up to 57% in single periods of 5 s |
 | With room for the log too ([row 2417](row-2417-third-copies-take-the-reserve.md)) | 73% | 3,000 | 23 s | 0 |
 
