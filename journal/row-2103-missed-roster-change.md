@@ -9,7 +9,7 @@ force-rebuilt and acknowledge a write. The members are lost again, and the other
 | --- | --- | --- |
 | The quorum has risen, or gained a rack cap | Fixed. It rises only while every node runs and has synced the definition. Before, a majority of running nodes sufficed, and none for the setting | `TestProofOmitsNoForcedRebuildOfNodesThatMissedAHigherQuorum`, `TestQuorumRisesOnlyOnceEveryDiskHasTheDefinition` |
 | The nodes know the names, but no heard log or cluster file has the racks | Fixed. The forced rebuild assumes any rack cap that those racks permit, and counts only nodes with a known rack. It is refused if those are no quorum | `TestEveryProofHearsTwoHoldersOfAForcedRebuild` |
-| Nodes were decommissioned | Open, because no fix exists | `TestProofCannotTellWhetherDecommissionedNodesWereRebuilt` |
+| Nodes were decommissioned | Open without an archive, because no fix exists. With one, see below | `TestProofCannotTellWhetherDecommissionedNodesWereRebuilt` |
 
 **Why no fix exists.** Let the nodes F fail, and let G be the others. Take three executions.
 
@@ -20,7 +20,12 @@ force-rebuilt and acknowledge a write. The members are lost again, and the other
 No message passes between F and G after the failure. So F has the same evidence in 3 as in 1, and takes writes. G has the same evidence in 3 as in 2, and is proven without them. The test runs 2 and 3.
 A disk that is restored from before a rise of the quorum gives the same argument. U2 therefore keeps this case, and only this one. A node of F that returns still halts the service.
 
-**Rejected.** Requiring `--gone` for each node that was decommissioned while down: the operator has said so already, and knows no more the second time.
+**The archive is such a message**, which the argument had overlooked. The nodes of F store their lineage there, and only a forced rebuild read it. A proof now reads it too if two or more decommissioned
+nodes are unheard, and fails on a forced rebuild of a higher epoch (`TestProofOmitsNoArchivedRebuildOfDecommissionedNodes`). An unreadable archive then refuses the proof, unless the operator
+waives it. The argument stands without an archive, and if F could not reach it.
+
+**Rejected.** Requiring `--gone` for each node that was decommissioned while down. The operator may know of the forced rebuild by then, but a cluster that has ever replaced two nodes would ask at every
+proof, and the answer would be no evidence.
 
 **Cost.** A node that is down delays a higher quorum until it returns or is decommissioned, also after a forced rebuild. A proof tolerates only as many unheard nodes as before meanwhile. Heartbeats
 gain one field at cluster version 5; below that, the leader knows only that a node has applied the definition. Two tests that expected a rise with a majority now start every node.

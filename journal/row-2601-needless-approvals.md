@@ -10,8 +10,7 @@
 
 **Cost.** None.
 
-**Open.** No fix was tried for these, which lose no write. `TestIntactDiskThatAProofHasNotHeardStaysAWitness` and `TestRepeatedRebuildProvesNodesThatJoinedInAnotherOrder` mark them.
+Two further cases have their own files: [an intact disk that a proof has not heard](row-2601-intact-disk-stays-a-witness.md), and [the order of the nodes](row-2601-order-of-unheard-nodes.md).
 
-- A disk that a proof has not heard starts a new generation if it has run since the run that the proven log names. A registration shows only the last run. To show more, it would have to prove that the
-  omitted entries changed no copy, and a refused clone would have to forget those runs.
-- A forced rebuild numbers the nodes that it has not heard of in the order of the cluster file. A repetition cannot use a log with other numbers.
+**Open.** A disk that a proof has not heard still starts a new generation if it has applied an omitted record, such as the seal of a lone reader. Its copy may have been clipped, and a generation covers
+the whole disk. Keeping the other copies as witnesses needs a generation for each copy. A node that has applied an unconfirmed entry which it could not hold also prevents a proof. Neither loses a write.

@@ -16,7 +16,8 @@ they have stored it, the leader withholds its assignments. The state has the new
 | Apply no approval without holders | The blocked entries include the registrations of the returning nodes |
 | Only refuse the command | It leaves the failure between the check and the commit |
 
-**Cost.** None up to eight nodes. From nine, an approval needs one running node fewer than the confirmation quorum, and two racks under a rack cap. Below cluster version 5 only the refusal applies.
+**Cost.** None up to eight nodes. From nine, an approval needs one running node fewer than the confirmation quorum, and two racks under a rack cap. The same holds for the replaced roster after a forced rebuild, so one rack of six
+can no longer approve alone: it needs one more node, which may be empty. Below cluster version 5 only the refusal applies.
 
 **What remains: a forced rebuild.** It may hear no holder, and in seed 3501 both holders of a confirmed approval and all members were wiped. The remaining disks then equal those of a cluster whose other
 nodes were destroyed before any approval. That cluster must keep the write, and a rebuild that starts each partition empty would lose it. So no fix exists. The forced rebuild needs an approval of its

@@ -48,6 +48,8 @@ const (
 	ProblemUnheardNodes  RebuildProblem = "unheard_nodes"
 	// ProblemOtherBranch is that of a MetaRebuildRequest.Keep that excludes the log that has a proof.
 	ProblemOtherBranch RebuildProblem = "other_branch"
+	// ProblemArchivedRebuild is that of a log which a forced rebuild has replaced, as only the archive shows.
+	ProblemArchivedRebuild RebuildProblem = "archived_rebuild"
 	// ProblemUnprovableRebuild and ProblemApprovedRebuild are those of a repeated rebuild.
 	ProblemApprovedRebuild   RebuildProblem = "approved_rebuild"
 	ProblemUnprovableRebuild RebuildProblem = "unprovable_rebuild"
@@ -122,6 +124,8 @@ func (r *MetaRebuild) ExplainProblems() (clauses []string) {
 		clauses = append(clauses, "the newest metadata log lacks an entry that is confirmed or applied on "+strings.Join(r.Contradicting, ", "))
 	case ProblemSeveralLogs:
 		clauses = append(clauses, "the nodes hold several branches of the metadata log")
+	case ProblemArchivedRebuild:
+		clauses = append(clauses, "the archive shows a later forced rebuild, whose nodes had missed their decommission; start the decommissioned nodes")
 	case ProblemOtherBranch:
 		clauses = append(clauses, "--keep names a node of another branch than that of the newest metadata log")
 	case ProblemUnheardNodes:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -97,9 +98,27 @@ func (s *archiveSurvey) advance(now time.Duration) (isComplete bool, err error) 
 	case s.isRead || s.isOptional:
 		return true, nil
 	default:
-		return false, fmt.Errorf("%w (%s). Repair the access to it, and repeat the command. If the archive is lost, add --ignore-archive-errors: "+
-			"the approvals can then lose writes that only the archive has", api.ErrArchiveUnread, cmp.Or(s.failure, fmt.Sprintf("no answer within %v", archiveRefusalTimeout)))
+		return false, fmt.Errorf("%w (%s). Repair the access to it, and repeat the command. If the archive is lost, add --force --ignore-archive-errors: "+
+			"the rebuild and its approvals can then lose writes that only the archive has", api.ErrArchiveUnread, cmp.Or(s.failure, fmt.Sprintf("no answer within %v", archiveRefusalTimeout)))
 	}
+}
+
+// mayOmitForcedRebuild reports whether the unheard nodes that logged has decommissioned may be a quorum of an earlier roster. They
+// could then have confirmed a forced rebuild, which no heard node holds.
+func (e *evidence) mayOmitForcedRebuild(logged *metastate.State) bool {
+	unheardCount := 0
+	for node, name := range logged.Definition.NodeNames {
+		if held := e.findDisk(name); logged.GetNode(model.NodeID(node)).Decommissioned && (held == nil || held.isEmpty()) {
+			unheardCount++
+		}
+	}
+	return unheardCount >= model.MinQuorum
+}
+
+func (e *evidence) hasArchivedRebuildAfter(epoch model.ServiceEpoch) bool {
+	return slices.ContainsFunc(e.archivedLineages, func(lineage model.Lineage) bool {
+		return slices.ContainsFunc(lineage.ListForcedRebuilds(), func(rebuild model.Leadership) bool { return rebuild.Epoch.IsAfter(epoch) })
+	})
 }
 
 // addArchivedLineages returns kept, extended by the newest archived lineage that continues it. The nodes hold no record of any

@@ -37,6 +37,8 @@ type Decision struct {
 	Result  api.MetaRebuild
 	// LeasePeriod must pass between the end of the replaced service and the proposal of Command.
 	LeasePeriod time.Duration
+	// needsArchive is set if the archive's lineages could change the decision.
+	needsArchive bool
 }
 
 // findUnfetchedLog returns a log whose state decide needs, or nil.
@@ -72,7 +74,7 @@ func (e *evidence) decide(epoch model.ServiceEpoch) (*Decision, error) {
 			}
 		}
 	}
-	decision := &Decision{Result: e.describeProof(&result)}
+	decision := &Decision{Result: e.describeProof(&result), needsArchive: result.problem != "" || e.mayOmitForcedRebuild(result.state)}
 	if err := cmp.Or(e.checkBranches(&result), e.checkForce(&decision.Result)); err != nil {
 		return nil, err
 	}
@@ -101,6 +103,8 @@ func (e *evidence) proveNewestLog() proof {
 	})
 	if result.problem == "" && !e.mayKeep(&result.state.Lineage) {
 		result.problem = api.ProblemOtherBranch
+	} else if result.problem == "" && e.mayOmitForcedRebuild(result.state) && e.hasArchivedRebuildAfter(result.state.Applied.Epoch) {
+		result.problem = api.ProblemArchivedRebuild
 	}
 	return result
 }

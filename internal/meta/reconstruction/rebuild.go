@@ -59,8 +59,9 @@ type Rebuild struct {
 	fetcher  *fetcher
 	// isForced is set once a decision has had no proof.
 	isForced bool
-	// archive is nil until a decision has had no proof.
-	archive *archiveSurvey
+	// archive is nil until a decision has needed it. isArchiveFenced is set once the nodes are asked for an epoch above its lineages.
+	archive         *archiveSurvey
+	isArchiveFenced bool
 	// fencedEpochs lists the new epochs that the nodes were asked to sync. withdrawal is nil until a refusal follows one.
 	fencedEpochs []model.ServiceEpoch
 	withdrawal   *withdrawal
@@ -109,18 +110,18 @@ func (r *Rebuild) advancePhases(now time.Duration) (*Decision, error) {
 				return nil, err
 			}
 			// The fetched log may reserve an epoch. The archive's epochs concern only the further round of a forced rebuild.
-			if r.phase == phaseDeciding && (r.archive == nil || r.isForced) && r.evidence.getHighestEpoch().IsAfter(r.survey.epoch) {
+			if r.phase == phaseDeciding && (r.archive == nil || r.isArchiveFenced) && r.evidence.getHighestEpoch().IsAfter(r.survey.epoch) {
 				return nil, ErrSuperseded
 			}
 			decision, err := r.evidence.decide(r.survey.epoch)
-			if err == nil && !decision.Result.Proven && !r.evidence.isRepetition() && r.archive == nil {
+			if err == nil && decision.needsArchive && r.archive == nil {
 				r.archive = r.evidence.newArchiveSurvey(r.network, now)
 				continue
 			}
 			if err != nil || r.evidence.Request.DryRun || r.phase == phaseDeciding && (decision.Result.Proven || r.isForced) {
 				return decision, err
 			}
-			r.isForced = !decision.Result.Proven
+			r.isForced, r.isArchiveFenced = !decision.Result.Proven, r.archive != nil
 			r.survey, r.phase = newSurvey(r.network, r.selectEpoch(), now), phaseFencing
 			if !r.evidence.isRepetition() {
 				r.fencedEpochs = append(r.fencedEpochs, r.survey.epoch)
@@ -171,7 +172,7 @@ func (r *Rebuild) collectDisks(now time.Duration) (isComplete bool, err error) {
 
 // collectArchivedLineages adds the archive's lineages to the evidence, and reports whether no further answer is awaited.
 func (r *Rebuild) collectArchivedLineages(now time.Duration) (isComplete bool, err error) {
-	if r.archive == nil || r.isForced {
+	if r.archive == nil || r.isArchiveFenced {
 		return true, nil
 	}
 	r.evidence.archivedLineages = r.archive.lineages

@@ -112,3 +112,36 @@ func TestQuorumDoesNotRiseAboveTheUsableHolders(t *testing.T) {
 		s.waitUntil("the quorum has risen", s.hasRaisedQuorum)
 	})
 }
+
+// The archive is the one place that both groups of nodes reach.
+func TestProofOmitsNoArchivedRebuildOfDecommissionedNodes(t *testing.T) {
+	variants := map[string]bool{"destroyed": false, "rebuilt": true}
+	runVariants(t, sim.Options{Nodes: 6, Configure: configureDonor}, variants, func(s *scenario, isRebuilt bool) {
+		s.LeaveFaultModel()
+		write := s.writeKey()
+		absent := s.missRosterChange(func(absent []*sim.Node) {
+			s.decommissionNode(absent[0])
+			s.decommissionNode(absent[1])
+		})
+		if isRebuilt {
+			write = s.writeAfterForcedRebuild(absent...)
+			s.Run(observationPeriod)
+		}
+		s.loseMetadata(absent...)
+		s.setStoreFate(sim.StoreFails, 0, selectAllRequests)
+		_, err := s.RebuildMeta()
+		require.ErrorIs(s.t, err, api.ErrArchiveUnread)
+		s.Store.Filter = nil
+		if isRebuilt {
+			_, err = s.RebuildMeta()
+			require.ErrorContains(s.t, err, "the archive shows a later forced rebuild")
+			s.requireForcedRebuild()
+		} else {
+			s.requireProvenRebuild()
+		}
+		if approvalCount := s.restoreService(absent...); !isRebuilt {
+			require.Zero(s.t, approvalCount)
+			s.requireValues(write)
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -44,7 +45,7 @@ func TestDiskWithAnOmittedSealIsNoWitness(t *testing.T) {
 		s.requireProvenRebuild(s.a)
 		s.startNodes(s.a)
 		require.Greater(s.t, s.getGeneration(s.a), generation)
-		s.restoreService()
+		knownbug.ExpectSymptom(s.t, 2601, s.restoreService() > 0, "the partition needs an approval, although every disk has all its writes")
 		s.requireValues(write)
 	})
 }

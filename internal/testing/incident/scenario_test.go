@@ -129,6 +129,7 @@ func runScenario(t *testing.T, options sim.Options, script func(*scenario)) {
 	s.writeKeys(initialWriteCount)
 	script(s)
 	require.NoError(t, s.Err())
+	require.False(t, s.isForkHidden, "the script has ended before the oracle of lost writes applied again")
 }
 
 func (s *scenario) waitUntil(description string, condition func() bool) {

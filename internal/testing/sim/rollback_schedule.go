@@ -26,8 +26,8 @@ var lossyFaults = []func(*schedule, *Node){
 	(*schedule).damageLog, (*schedule).loseBlock,
 }
 
-// VoidedWitnessCoverage counts the rollback schedules in which an intact disk has lost its generation for an unconfirmed entry, or has
-// applied one that it could not hold. They permit an approval, which is known bug 2601.
+// VoidedWitnessCoverage counts the rollback schedules in which an intact disk has lost its generation for an omitted entry, or has
+// applied an unconfirmed one that it could not hold. They permit an approval, which is known bug 2601.
 const VoidedWitnessCoverage = "intact disk that an unconfirmed entry keeps from a proof"
 
 // rollbackSchedule is a schedule whose metadata log repeatedly loses entries.
@@ -39,6 +39,8 @@ type rollbackSchedule struct {
 	isLossy bool
 	// goneNodes lists the nodes that the operator has named as gone.
 	goneNodes []*Node
+	// generations holds those of the nodes as of the last commit.
+	generations map[model.NodeID]model.Generation
 	// isRebuilt is set from a rebuild until the next rollback.
 	isRebuilt bool
 }
@@ -46,7 +48,7 @@ type rollbackSchedule struct {
 // RunRollbackSchedule is RunSchedule with several rollbacks of the metadata log, most of them short, and an operator who
 // rebuilds it amid the faults. Of the monitors it has only that of confirmations: the others need a single history of records.
 func RunRollbackSchedule(seed uint64, trace func(string)) ScheduleResult {
-	s := &rollbackSchedule{schedule: newSchedule(seed, trace)}
+	s := &rollbackSchedule{schedule: newSchedule(seed, trace), generations: map[model.NodeID]model.Generation{}}
 	s.revisions, s.faults = make([]model.Revision, s.GetLogLength()), nil
 	for range 2 + s.random.IntN(4) {
 		s.faults = append(s.faults, losslessFaults[s.random.IntN(len(losslessFaults))])
@@ -109,7 +111,7 @@ func (s *rollbackSchedule) advanceAlone(node *Node) {
 }
 
 // observeCommit notes the intact disks that start a new generation by design: those that a forced rebuild has not heard, and those of
-// gone nodes that return with a revision that a rebuild has lost. It requires that a rebuilt service does not halt.
+// gone nodes that do so for a revision that a rebuild has lost. It requires that a rebuilt service does not halt.
 func (s *rollbackSchedule) observeCommit() {
 	s.revisions = append(s.revisions, s.GetState().Applied)
 	kind, isRebuild := s.findRebuildKind()
@@ -119,7 +121,8 @@ func (s *rollbackSchedule) observeCommit() {
 	for _, node := range s.Nodes {
 		stored := s.GetState().GetNode(node.ID)
 		isUnheard := isRebuild && kind == model.LeadershipForcedRebuild && stored.Address.Run == 0
-		if isUnheard || stored.ForeignRevision != nil && slices.Contains(s.goneNodes, node) {
+		isVoided := stored.ForeignRevision != nil && slices.Contains(s.goneNodes, node) && stored.Generation != s.generations[node.ID]
+		if s.generations[node.ID] = stored.Generation; isUnheard || isVoided {
 			s.machines[node.ID].hasReplacedDisk = true
 			if !isUnheard {
 				s.Coverage[VoidedWitnessCoverage] = 1

@@ -90,7 +90,7 @@
   test: TestProofTakesAnEpochAboveTheReservedOne
 - name: late_reservation_supersedes
   file: meta/reconstruction/rebuild.go
-  text: 'r.phase == phaseDeciding && (r.archive == nil || r.isForced) &&'
+  text: 'r.phase == phaseDeciding && (r.archive == nil || r.isArchiveFenced) &&'
   replacement: 'false &&'
   package: meta/reconstruction
   test: TestReservationAfterTheDryRunSupersedesTheRebuild

@@ -100,3 +100,15 @@
   replacement: ''
   package: testing/incident
   test: TestProvenRebuildUndoesNoApproval
+- name: proof_reads_the_archive_for_decommissioned_nodes
+  file: meta/reconstruction/decision.go
+  text: 'result.problem = api.ProblemArchivedRebuild'
+  replacement: ''
+  package: testing/incident
+  test: TestProofOmitsNoArchivedRebuildOfDecommissionedNodes
+- name: repetition_keeps_open_reports
+  file: meta/report/own_ballots.go
+  text: ' && rebuild.ReportsFrom == nil {'
+  replacement: ' {'
+  package: testing/incident
+  test: TestRepeatedRebuildKeepsTheOwnBallotsOfAnApprovedReport
