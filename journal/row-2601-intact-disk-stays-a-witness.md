@@ -9,9 +9,10 @@ It returned as a new generation, and its partition needed an approval although a
 
 - Each partition that needs the disk must have a copy of this history on it. An entry that has changed a copy leaves a foreign record or none, so no log of changes is needed.
 - The suspended record of an abandoned rebuild changes no copy, and counts as its source. The node applies the same rule, so it no longer sends that copy to quarantine.
-- Remote marks are compared with the end of the registered run's log. The identity keeps the ends of the runs since the disk's first unconfirmed entry. Using the end of the last run would hide a short log.
+- Remote marks are compared with the end of the registered run's log. The identity keeps the ends of its last 16 runs. Using the end of the last run would hide a short log.
+- Seed 1111 of the rollback schedules then showed a disk whose omitted runs had applied no entry at all. So the leader also asks for the dump if a disk of an earlier epoch would start a new generation.
 - A refused clone forgets its continuity if any run that it continues is alive.
 
-**Tests.** `TestIntactDiskThatAProofHasNotHeardStaysAWitness`, `TestDiskWithAnOmittedSealIsNoWitness` and `TestUnconfirmedEpochHidesNoShortLog`.
+**Tests.** `TestIntactDiskThatAProofHasNotHeardStaysAWitness`, `TestDiskWithOmittedRegistrationsStaysAWitness`, `TestDiskWithAnOmittedSealIsNoWitness` and `TestUnconfirmedEpochHidesNoShortLog`.
 
 **Cost.** It needs cluster version 5. A disk that has applied an omitted seal, or has restarted more than 16 times since, still starts a new generation.

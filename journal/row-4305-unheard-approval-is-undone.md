@@ -21,6 +21,6 @@ can no longer approve alone: it needs one more node, which may be empty. Below c
 
 **What remains: a forced rebuild.** It may hear no holder, and in seed 3501 both holders of a confirmed approval and all members were wiped. The remaining disks then equal those of a cluster whose other
 nodes were destroyed before any approval. That cluster must keep the write, and a rebuild that starts each partition empty would lose it. So no fix exists. The forced rebuild needs an approval of its
-own, whose open report covers everything after the kept copy, and the earlier approval is part of that, like a delete. The history checker has no exception for it, so seed 3501 still fails.
+own, whose open report covers everything after the kept copy, and the earlier approval is part of that, like a delete. The history checker has no exception for it, so about one rollback schedule in 5,000 still fails.
 
 **Tests.** `TestProvenRebuildUndoesNoApproval` and `TestApprovalOfOneHolderIsNotServed`. `TestForcedRebuildCannotTellWhetherALostDiskHadAnApproval` runs both executions of the remainder, and marks it.

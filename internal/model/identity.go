@@ -49,8 +49,8 @@ type Identity struct {
 	EpochRuns []EpochRuns
 	// IsReadOnly is set if Run could not read its log, and so has no LastRunEnd. It needs ReadOnlyRunVersion.
 	IsReadOnly bool
-	// RunEnds has the ends of the runs before LastRun, from the one that preceded the disk's unconfirmed metadata entries. A log without those
-	// entries may still name such a run as the registered one. It is empty while the disk has none, and needs IntactForeignDiskVersion.
+	// RunEnds has the known ends of EarlierRuns. A rebuilt metadata log may name such a run as the registered one. It needs
+	// IntactForeignDiskVersion.
 	RunEnds []RunEnd
 }
 

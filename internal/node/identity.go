@@ -89,6 +89,9 @@ func deriveIdentity(stored, logged *model.Identity, options *Options, replay wal
 	if identity.LastRun != 0 && identity.Definition.HasVersion(model.EpochRunsVersion) {
 		identity.EpochRuns = addEpochRuns(stored.EpochRuns, &identity)
 	}
+	if identity.LastRun != 0 && identity.Definition.HasVersion(model.IntactForeignDiskVersion) {
+		identity.RunEnds = addRunEnd(stored)
+	}
 	if isShort && expected.IsEndKnown {
 		recordKnownEnd(&identity, stored, uint64(expected.MinLastLSN))
 	}
@@ -112,14 +115,13 @@ func addEpochRuns(known []model.EpochRuns, identity *model.Identity) []model.Epo
 	return known[max(0, len(known)-maxEpochCount):]
 }
 
-// addRunEnds sets identity.RunEnds, if identity continues stored.
-func addRunEnds(identity, stored *model.Identity) {
-	if identity.LastRun == 0 || !identity.Definition.HasVersion(model.IntactForeignDiskVersion) {
-		return
+// addRunEnd returns the model.Identity.RunEnds of the run that continues stored.
+func addRunEnd(stored *model.Identity) []model.RunEnd {
+	if stored.LastRun == 0 || stored.LastRunEnd == 0 {
+		return stored.RunEnds
 	}
-	if identity.RunEnds = stored.RunEnds; stored.LastRun != 0 && stored.LastRunEnd != 0 && len(stored.RunEnds) < model.MaxEarlierRunCount {
-		identity.RunEnds = append(slices.Clip(stored.RunEnds), model.RunEnd{Run: stored.LastRun, LSN: stored.LastRunEnd})
-	}
+	ends := append(slices.Clip(stored.RunEnds), model.RunEnd{Run: stored.LastRun, LSN: stored.LastRunEnd})
+	return ends[max(0, len(ends)-model.MaxEarlierRunCount):]
 }
 
 // recordKnownEnd stores in identity that the complete log of stored reaches endLSN. It never lowers the end of a run.

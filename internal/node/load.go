@@ -91,7 +91,4 @@ func (n *Node) finishReplay(found *diskFindings) {
 	n.identity.stored, n.identity.unidentifiedLoss = *stored, replay.UnidentifiedLoss
 	n.identity.current = deriveIdentity(stored, &found.logged, &n.options, replay, found.highestTailEpoch)
 	n.identity.current.LastRunEnd = uint64(replay.LastLSN)
-	if n.identity.newest.IsAfter(n.env.Confirmed) {
-		addRunEnds(&n.identity.current, stored)
-	}
 }

@@ -47,7 +47,7 @@ func (n *Node) startReadOnlyRun(found *diskFindings, protection *protectedFS) {
 	current := &n.identity.current
 	current.LastRun, current.Generation, current.LastRunEnd = intact.LastRun, intact.Generation, 0
 	current.ShortRun, current.ShortLSN = intact.ShortRun, intact.ShortLSN
-	current.EarlierRuns, current.EpochRuns = intact.EarlierRuns, intact.EpochRuns
+	current.EarlierRuns, current.EpochRuns, current.RunEnds = intact.EarlierRuns, intact.EpochRuns, intact.RunEnds
 	current.IsReadOnly = current.Definition.HasVersion(model.ReadOnlyRunVersion)
 }
 

@@ -57,15 +57,22 @@ func (r *Registrar) checkDisk(connection leadership.Connection, disk model.DiskR
 		r.haltService(connection.Name, found)
 		return false
 	} else if lineage.IsEmpty() || lineage.ContainsDisk(disk) {
-		delete(r.diskChecks, connection.Name)
+		if disk.LineageEnd.Epoch == lineage.GetEpoch() {
+			delete(r.diskChecks, connection.Name)
+		}
 		return r.notePromise(connection.Name, accepted, disk.Epoch)
 	}
+	return r.requestDump(connection, disk, repeatMessage) && r.notePromise(connection.Name, accepted, disk.Epoch)
+}
+
+// requestDump reports whether the dump of disk has passed its check. Otherwise it asks for that, and later calls repeatMessage.
+func (r *Registrar) requestDump(connection leadership.Connection, disk model.DiskRevisions, repeatMessage func()) (hasPassed bool) {
 	check := r.diskChecks[connection.Name]
 	if check == nil || check.disk != disk || check.connection != connection.ID {
 		check = &diskCheck{connection: connection.ID, disk: disk, taskID: r.operations.NewReplyID()}
 		r.diskChecks[connection.Name] = check
 	} else if check.repeatMessage == nil {
-		return r.notePromise(connection.Name, accepted, disk.Epoch)
+		return true
 	}
 	check.repeatMessage = repeatMessage
 	r.Driver.SendNode(connection.ID, &wire.Task{ID: check.taskID, Kind: wire.TaskDumpRecords, Name: wire.DumpWithLineage})
@@ -128,8 +135,11 @@ func (r *Registrar) hasForeignRun(node model.NodeID, disk model.DiskRevisions) b
 // markForeignDisk makes request start a new generation if its disk has applied a revision outside the lineage, and that entry may
 // have removed or replaced a copy.
 func (r *Registrar) markForeignDisk(request *wire.Register, disk model.DiskRevisions) {
-	if !r.State.Contains(disk.Newest) && !r.continueRegisteredRun(request, disk) {
-		request.LastRun, request.FollowsStop, request.ForeignRevision = 0, false, &disk.Newest
+	if r.State.Contains(disk.Newest) {
+		return
+	}
+	if request.ForeignRevision = &disk.Newest; !r.continueRegisteredRun(request, disk) {
+		request.LastRun, request.FollowsStop = 0, false
 	}
 }
 

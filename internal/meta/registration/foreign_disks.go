@@ -3,12 +3,14 @@ package registration
 import (
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // A disk may have applied entries outside the lineage: those that a proof has omitted, or those of an abandoned forced rebuild.
+// It may also have had runs that only such entries have registered, and that have applied none.
 // Invariant: it keeps its generation only if it is intact.
 //
 //   - It continues the registered run without a known loss. The runs in between have held no role in this history.
@@ -89,6 +91,26 @@ func (r *Registrar) isDiskIntact(name string) bool {
 	})
 }
 
+// skipOmittedRuns lets request continue the registered run although its disk, which has only revisions of the lineage, has had runs since.
+// It reports whether the registration can go on. Otherwise it later calls repeatMessage. Only a new epoch omits a registration.
+func (r *Registrar) skipOmittedRuns(connection leadership.Connection, request *wire.Register, disk model.DiskRevisions, repeatMessage func()) bool {
+	node, isKnown := r.FindNodeID(connection.Name)
+	stored, lineage := r.State.GetNode(node), &r.State.Lineage
+	if !isKnown || request.LastRun == 0 || stored.Address.Run == 0 || !r.State.Contains(disk.Newest) || disk.LineageEnd.Epoch.IsZero() ||
+		disk.LineageEnd.Epoch == lineage.GetEpoch() || !r.State.Definition.HasVersion(model.IntactForeignDiskVersion) {
+		return true
+	}
+	if generation, _ := stored.GetGeneration(request); generation <= max(stored.Generation, stored.HighestGeneration) {
+		return true
+	}
+	// checkDisk has the dump of a disk that holds an entry outside the lineage.
+	if lineage.ContainsDisk(disk) && !r.requestDump(connection, disk, repeatMessage) {
+		return false
+	}
+	r.continueRegisteredRun(request, disk)
+	return true
+}
+
 // continueRegisteredRun makes request continue the registered run if its disk is intact, and reports whether it does.
 func (r *Registrar) continueRegisteredRun(request *wire.Register, disk model.DiskRevisions) bool {
 	name := request.Address.Name
@@ -104,6 +126,5 @@ func (r *Registrar) continueRegisteredRun(request *wire.Register, disk model.Dis
 		}
 		request.LastRun, request.LastRunEnd, request.FollowsStop = run, foreign.findRunEnd(run), false
 	}
-	request.ForeignRevision = &disk.Newest
 	return true
 }

@@ -127,6 +127,9 @@ func (r *Registrar) HandleRegister(connection leadership.Connection, request wir
 	if !isUsable || !r.HasSupportedDefinition() || request.Address.Run == 0 {
 		return
 	}
+	if !r.skipOmittedRuns(connection, &request, disk, func() { r.HandleRegister(connection, request) }) {
+		return
+	}
 	r.markForeignDisk(&request, disk)
 	node, isKnown := r.FindNodeID(connection.Name)
 	if isKnown && r.restoreNodeID(node, &request) {

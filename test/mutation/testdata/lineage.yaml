@@ -108,8 +108,8 @@
   test: TestForeignDiskStartsANewGenerationAndItsCopyGoesToQuarantine
 - name: lineage_foreign_disk_has_a_new_generation
   file: meta/registration/disk_check.go
-  text: '= 0, false, &disk.Newest'
-  replacement: '= request.LastRun, false, &disk.Newest'
+  text: 'request.LastRun, request.FollowsStop = 0, false'
+  replacement: 'request.FollowsStop = false'
   package: testing/incident
   test: TestRunThatHasFollowedAnotherBranchIsRefused
 - name: lineage_foreign_run_is_refused

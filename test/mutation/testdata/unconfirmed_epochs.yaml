@@ -36,8 +36,8 @@
   test: TestUnconfirmedEpochCostsNoFormerMemberOfAPartitionWithoutWitnesses
 - name: intact_disk_keeps_its_generation
   file: meta/registration/disk_check.go
-  text: ' && !r.continueRegisteredRun(request, disk)'
-  replacement: ''
+  text: '; !r.continueRegisteredRun(request, disk) {'
+  replacement: '; true {'
   package: testing/incident
   test: TestIntactDiskThatAProofHasNotHeardStaysAWitness
 - name: intact_disk_has_only_own_copies
@@ -52,9 +52,9 @@
   replacement: '= run, request.LastRunEnd, false'
   package: testing/incident
   test: TestUnconfirmedEpochHidesNoShortLog
-- name: identity_keeps_the_ends_of_unconfirmed_runs
-  file: node/load.go
-  text: 'addRunEnds(&n.identity.current, stored)'
+- name: identity_keeps_the_ends_of_earlier_runs
+  file: node/identity.go
+  text: 'identity.RunEnds = addRunEnd(stored)'
   replacement: ''
   package: testing/incident
   test: TestIntactDiskThatAProofHasNotHeardStaysAWitness
@@ -112,3 +112,9 @@
   replacement: ' {'
   package: testing/incident
   test: TestRepeatedRebuildKeepsTheOwnBallotsOfAnApprovedReport
+- name: omitted_runs_cost_no_generation
+  file: meta/registration/foreign_disks.go
+  text: '!isKnown || request.LastRun == 0 ||'
+  replacement: 'true || !isKnown || request.LastRun == 0 ||'
+  package: testing/incident
+  test: TestDiskWithOmittedRegistrationsStaysAWitness
