@@ -24,3 +24,5 @@ nodes were destroyed before any approval. That cluster must keep the write, and 
 own, whose open report covers everything after the kept copy, and the earlier approval is part of that, like a delete. The history checker has no exception for it, so about one rollback schedule in 5,000 still fails.
 
 **Tests.** `TestProvenRebuildUndoesNoApproval` and `TestApprovalOfOneHolderIsNotServed`. `TestForcedRebuildCannotTellWhetherALostDiskHadAnApproval` runs both executions of the remainder, and marks it.
+An independent test of a record of requests showed the same for the keys of an approved block. `TestForcedRebuildKeepsTheApprovedBlockOfAnyHeardDisk` marks that, and requires that one disk with the
+approval suffices, even if it returns after the rebuild and before its approval.

@@ -183,6 +183,31 @@ func TestRebuildBeforeTheNodesHaveStartedAdvisesNoBootstrap(t *testing.T) {
 	require.True(t, c.repeatCommand("meta", "rebuild"))
 }
 
+func TestStatusNamesTheRemovedMemberThatEmptyOnesAwait(t *testing.T) {
+	c := createCluster(t, local.Options{Nodes: 3, Metas: 3, Partitions: 6, Foreground: true})
+	require.NoError(t, c.Up(c.newContext()))
+	require.True(t, c.repeatCommand("meta", "remove", "m2"))
+	for _, node := range c.Config.Nodes {
+		require.Eventually(t, func() bool {
+			stored, _ := os.ReadFile(filepath.Join(c.GetDataDirectory(node.Name), "members"))
+			return bytes.Contains(stored, []byte(`"m0"`)) && !bytes.Contains(stored, []byte(`"m2"`))
+		}, testTimeout, 10*time.Millisecond)
+	}
+	require.NoError(t, c.Kill("metas"))
+	require.NoError(t, c.Wipe("metas"))
+	require.NoError(t, c.Start("m0", "m1"))
+	c.waitForStatus(func(status *api.Status) bool {
+		return strings.Contains(status.Metadata.Advice, "still lists the removed m2")
+	})
+
+	require.NoError(t, c.Kill("metas"))
+	c.Config.Metas = c.Config.Metas[:2]
+	require.NoError(t, c.Config.Save(c.GetClusterFile()))
+	require.NoError(t, c.Start("metas"))
+	require.True(t, c.repeatCommand("meta", "rebuild"))
+	c.waitForMembers("m0", "m1")
+}
+
 func TestFaultAtEachStepOfAChangeOfTheMembersLosesNoWrite(t *testing.T) {
 	waitForOtherLeader := func(c *cluster, leader string) {
 		c.waitForStatus(func(status *api.Status) bool { return !status.Provisional && status.Leader != leader })

@@ -16,6 +16,16 @@ import (
 // GetCluster returns the cluster file, with the newest members that the client has learned.
 func (c *Client) GetCluster() *config.Cluster { return c.cluster.WithMetas(c.directory.ListMembers()) }
 
+// ListRemovedVoters returns the names of the cluster file's voters that the newest member list lacks.
+func (c *Client) ListRemovedVoters() (names []string) {
+	for _, member := range c.cluster.ListVoters() {
+		if _, isListed := c.GetCluster().FindMeta(member.Name); !isListed {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
 // SearchMembers asks some processes for the members, for at most timeout. It needs no quorum.
 func (c *Client) SearchMembers(ctx context.Context, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)

@@ -27,6 +27,8 @@ type memberProbe struct {
 	cluster *config.Cluster
 	// reports is indexed like cluster.Metas, and nil for a member that is down.
 	reports []*api.MemberReport
+	// removedVoters names the voters of the cluster file that cluster lacks.
+	removedVoters []string
 }
 
 // probeMembers probes the newest members that any process knows.
@@ -43,7 +45,7 @@ func (o Observer) probeMembers(ctx context.Context) memberProbe {
 
 // probeListedMembers asks every member of cluster until it answers, for at most silenceTimeout after the lookup of its host.
 func (o Observer) probeListedMembers(ctx context.Context, cluster *config.Cluster) memberProbe {
-	probe := memberProbe{cluster, make([]*api.MemberReport, len(cluster.Metas))}
+	probe := memberProbe{cluster, make([]*api.MemberReport, len(cluster.Metas)), o.Client.ListRemovedVoters()}
 	var group sync.WaitGroup
 	for index, member := range cluster.Metas {
 		group.Go(func() {
@@ -77,6 +79,8 @@ func (p memberProbe) countReports(matches func(*api.MemberReport) bool) (count i
 func (p memberProbe) countRunning() int {
 	return p.countReports(func(*api.MemberReport) bool { return true })
 }
+
+func isEmpty(report *api.MemberReport) bool { return report.Disk == string(consensus.DiskEmpty) }
 
 func isUnwritable(report *api.MemberReport) bool {
 	return report.Disk == string(consensus.DiskUnwritable)
@@ -130,6 +134,10 @@ func (p memberProbe) describeQuorum() api.MetadataQuorum {
 		quorum.Advice = "power on " + strings.Join(down, " and ")
 	case p.countReports(isUnwritable) >= missingCount:
 		quorum.Advice = "free disk space on the members that cannot write, and check their logs"
+	case len(p.removedVoters) > 0 && p.countReports(isEmpty) == p.countRunning():
+		quorum.Advice = fmt.Sprintf("empty members elect a leader only once every voter of their cluster files runs on an empty data directory, and this "+
+			"file still lists the removed %s. Check the mounts. If the disks are lost, delete that from the members' files, restart them, and run "+
+			"`salvor meta rebuild`", strings.Join(p.removedVoters, ", "))
 	default:
 		quorum.Advice = fmt.Sprintf("every member is running, and fewer than %d have their current disk. Check their mounts. "+
 			"If those disks are lost, start every member on an empty data directory, and run `salvor meta rebuild`", quorumSize)

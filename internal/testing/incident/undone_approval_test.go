@@ -98,3 +98,38 @@ func TestForcedRebuildCannotTellWhetherALostDiskHadAnApproval(t *testing.T) {
 		}
 	})
 }
+
+// c has missed the approval of a block, and has its keys intact. a has the approval.
+func TestForcedRebuildKeepsTheApprovedBlockOfAnyHeardDisk(t *testing.T) {
+	type variant struct{ isHeard, returns, isRepeated bool }
+	variants := map[string]variant{"heard": {isHeard: true}, "returns": {returns: true}, "repeated": {returns: true, isRepeated: true}, "lost": {}}
+	runVariants(t, sim.Options{Configure: keepEntriesInLog}, variants, func(s *scenario, variant variant) {
+		s.LeaveFaultModel()
+		writes := s.approveWithoutC(true)
+		s.requireAbsent(writes[0])
+		gone := []*sim.Node{s.b, s.a}
+		if variant.isHeard {
+			gone = gone[:1]
+		}
+		s.forceRebuildWithout(gone...)
+		if variant.returns {
+			s.startNodes(s.a)
+			gone = gone[:1]
+		}
+		if variant.isRepeated {
+			s.rebuildMetadata(gone...)
+		}
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.waitUntil("the partition serves", func() bool { return s.isServing(gone) })
+		s.Run(observationPeriod)
+		if variant.isHeard || variant.returns {
+			s.requireAbsent(writes[0])
+			s.stopNodes(s.a)
+			s.waitForReader(s.c)
+			s.requireAbsent(writes[0])
+		} else {
+			knownbug.ExpectSymptom(s.t, 4305, s.Get(writes[0].Key).Response.Found, "a key of an approved block returns")
+		}
+		s.requireValues(writes[len(writes)-1])
+	})
+}
