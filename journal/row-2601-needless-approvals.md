@@ -13,4 +13,5 @@
 Two further cases have their own files: [an intact disk that a proof has not heard](row-2601-intact-disk-stays-a-witness.md), and [the order of the nodes](row-2601-order-of-unheard-nodes.md).
 
 **Open.** A disk that a proof has not heard still starts a new generation if it has applied an omitted record, such as the seal of a lone reader. Its copy may have been clipped, and a generation covers
-the whole disk. Keeping the other copies as witnesses needs a generation for each copy. A node that has applied an unconfirmed entry which it could not hold also prevents a proof. Neither loses a write.
+the whole disk. Keeping the other copies as witnesses needs a generation for each copy. A node that has applied an unconfirmed entry which it could not hold also prevents a proof. So do two unconfirmed branches of one epoch, each with a lone
+reader, as in seed 157 of the random restores: keeping either would undo what the other has served. None of these loses a write.

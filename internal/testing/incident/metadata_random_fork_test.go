@@ -10,6 +10,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -41,10 +42,10 @@ func TestRebuildAfterARandomRestoreServesOrReportsEveryWrite(t *testing.T) {
 	options := sim.Options{Nodes: 5, Configure: func(settings *config.Settings) {
 		settings.ReplaceLoneAfter, settings.ReplaceAfter = time.Second, 4*time.Second
 	}}
-	const lateHolderSeed = 157
+	const unconfirmedForkSeed = 157 // Each branch has one running node.
 	for seed := range 8**seedCount + 1 {
 		if options.Seed = seed; seed == 8**seedCount {
-			options.Seed = lateHolderSeed
+			options.Seed = unconfirmedForkSeed
 		}
 		for _, keepsLostBranch := range []bool{false, true} {
 			runScenario(t, options, func(s *scenario) { s.runRandomRestore(keepsLostBranch) })
@@ -71,6 +72,7 @@ func (s *scenario) runRandomRestore(keepsLostBranch bool) {
 	variant := restoreVariant{restoredElectionCount: random.IntN(3), isWiped: random.IntN(2) == 0}
 	confirmed := s.GetLastConfirmed()
 	s.restoreMetadata(variant, length)
+	lacksConfirmedEntry := !s.GetState().Contains(confirmed)
 	restored := s.runRandomSteps(random, early, random.IntN(2) == 0)
 	s.haltMetadata(variant)
 
@@ -80,7 +82,9 @@ func (s *scenario) runRandomRestore(keepsLostBranch bool) {
 		request.Keep = getName(late[0])
 	}
 	result := s.runRebuildOnNewestBranch(request)
-	require.True(s.t, result.Proven || hasSecondBranch, "the restored service has confirmed no entry")
+	hasUnconfirmedLogs := !hasSecondBranch && !lacksConfirmedEntry && result.Problem == api.ProblemSeveralLogs
+	knownbug.AllowSymptom(s.t, 2601, hasUnconfirmedLogs, "two logs that both have every confirmed entry are no proof")
+	require.True(s.t, result.Proven || hasSecondBranch || hasUnconfirmedLogs, "the restored service has confirmed no entry")
 	// A disk that has followed the restored service is no witness, so even a proof can need an approval.
 	if s.restoreService() == 0 || result.Proven {
 		s.requireValues(append(writes, restored...)...)
