@@ -19,6 +19,8 @@ A record that already says so is not written again, so a client that polls a loc
 The reference of `TestReplayWithoutAReviewLeavesTheStateOfAHistoryWithoutALoss` had omitted each later write without an effect. It now runs them, and finds this row on the earlier code.
 It also refuted two first attempts, which had flagged only the value or only the expiry, and so forgot the skipped write once the key expired.
 
+The first integrated form also withheld a lost `SET` after a skipped `SET ... NX`, which both histories skip. The scenario `replay_from_log` of `TestPromises` found that. Such a string now has its own flag, which withholds only a removal.
+
 **Cost.** In a partition that has had a loss or a restore, the first skipped write of a key is a write: it aborts a `WATCH`, appears in the feed, and needs disk space. More lost writes need a review.
 
 **Limit.** A removal that names no element, such as `LTRIM` or `ZREMRANGEBYSCORE`, precedes the lost additions, whether or not it had an effect.

@@ -182,7 +182,7 @@ func (r *replayRun) applyTransaction(scopeKey []byte) model.ReplayResult {
 	} else if r.hasExpiredInput(commands, replies) {
 		return model.ReplayReplacedKey
 	}
-	return max(result, r.restoreLaterExpiries())
+	return max(result, r.keepRequiredStrings(), r.restoreLaterExpiries())
 }
 
 // hasExpiredInput reports whether a write has found no key where its first run found one.

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"strconv"
 
 	"github.com/pinecrest-freight/salvor/internal/kv/command"
@@ -198,6 +199,24 @@ func (r *replayRun) restoreLaterExpiries() model.ReplayResult {
 		}
 		written.SetExpiry(key.ExpiresAt)
 		written.SetInheritance(model.Inheritance{Value: written.GetInheritance().Value, Expiry: key.GetAssignments().Expiry})
+	}
+	return model.ReplayApplied
+}
+
+// keepRequiredStrings follows the commands. It returns model.ReplayApplied unless they have removed a string because of which a later write
+// has been skipped. A string that they have replaced keeps that flag, for the further lost writes.
+func (r *replayRun) keepRequiredStrings() model.ReplayResult {
+	for _, key := range r.keys {
+		if !key.isUnchanged || !key.isWritten || !key.Exists || !key.Inheritance.Value.HasFlag(model.AssignmentIsRequired) {
+			continue
+		}
+		written := r.view.OpenKey(key.name)
+		if written.GetType() != model.TypeString {
+			return model.ReplayInheritedValue
+		}
+		inheritance := written.GetInheritance()
+		inheritance.Value = cmp.Or(inheritance.Value, model.NewAssignment(r.source.machine.log.GetNextDecree(), model.AssignmentIsRequired))
+		written.SetInheritance(inheritance)
 	}
 	return model.ReplayApplied
 }

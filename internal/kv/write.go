@@ -233,5 +233,5 @@ func (m *Machine) findConfirmation(operation wire.Operation, options *wire.Optio
 	if operation == wire.OperationExpire && options.Condition == wire.ConditionExpiring && options.ExpiryKind == wire.ExpiryNone { // A PERSIST is an assignment.
 		return model.Inheritance{Value: inheritance.Value}, true
 	}
-	return inheritance.Confirm(current.Type, current.Decree, m.getFirstDecreeAfterLoss())
+	return inheritance.Confirm(current.Type, options.Condition == wire.ConditionAbsent, current.Decree, m.getFirstDecreeAfterLoss())
 }

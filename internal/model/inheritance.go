@@ -19,13 +19,18 @@ const (
 	assignmentFlagCount = iota
 )
 
+// AssignmentIsRequired is the highest bit of the value of a string, once a write has been skipped only because its key exists.
+const AssignmentIsRequired Assignment = 1 << 63
+
 // NewAssignment returns the assignment at decree.
 func NewAssignment(decree Decree, flags Assignment) Assignment {
 	return Assignment(decree)<<assignmentFlagCount | flags | assignmentIsEarlier
 }
 
 // GetDecree returns the decree of the write.
-func (a Assignment) GetDecree() Decree { return Decree(a >> assignmentFlagCount) }
+func (a Assignment) GetDecree() Decree {
+	return Decree(a &^ AssignmentIsRequired >> assignmentFlagCount)
+}
 
 // HasFlag reports whether flag is set.
 func (a Assignment) HasFlag(flag Assignment) bool { return a&flag != 0 }
@@ -45,15 +50,20 @@ type Inheritance struct{ Value, Expiry Assignment }
 // EmptiedInheritance is that of the delete of a collection that has no element left. It replaces no lost write of other elements.
 var EmptiedInheritance = Inheritance{Value: NewAssignment(0, AssignmentIsModified)}
 
-// Confirm returns what a record with i stores once a write has been skipped because of its state. It returns false if the record, which has
-// recordDecree, already keeps a replay from ignoring that write. Each write from firstDecree on follows every approved loss.
-func (i Inheritance) Confirm(valueType ValueType, recordDecree, firstDecree Decree) (confirmed Inheritance, isNeeded bool) {
+// Confirm returns what a record with i stores once a write has been skipped because of its state or, with needsAbsence, its existence. It returns
+// false if the record, which has recordDecree, already keeps a replay from ignoring that write. Each write from firstDecree on follows every approved loss.
+func (i Inheritance) Confirm(valueType ValueType, needsAbsence bool, recordDecree, firstDecree Decree) (confirmed Inheritance, isNeeded bool) {
 	mayPrecedeLoss := func(a Assignment) bool {
 		return a != 0 && (a.GetDecree() < firstDecree || a.HasFlag(AssignmentIsBound))
 	}
-	isConfirmed := recordDecree >= firstDecree && cmp.Or(i.Expiry, i.Value).HasFlag(AssignmentIsModified) // An element has no expiry.
-	if confirmed = (Inheritance{i.Value, i.Expiry.AddFlag(AssignmentIsModified)}); !valueType.IsCollection() {
-		confirmed.Value = i.Value.AddFlag(AssignmentIsModified)
+	isConfirmed := cmp.Or(i.Expiry, i.Value).HasFlag(AssignmentIsModified) // An element has no expiry.
+	switch confirmed = i; {
+	case valueType == TypeString && needsAbsence:
+		confirmed.Value, isConfirmed = i.Value.AddFlag(AssignmentIsRequired), i.Value.HasFlag(AssignmentIsRequired)
+	case valueType.IsCollection():
+		confirmed.Expiry = i.Expiry.AddFlag(AssignmentIsModified)
+	default:
+		confirmed = Inheritance{i.Value.AddFlag(AssignmentIsModified), i.Expiry.AddFlag(AssignmentIsModified)}
 	}
-	return confirmed, !isConfirmed && (mayPrecedeLoss(i.Value) || mayPrecedeLoss(i.Expiry))
+	return confirmed, (!isConfirmed || recordDecree < firstDecree) && (mayPrecedeLoss(i.Value) || mayPrecedeLoss(i.Expiry))
 }

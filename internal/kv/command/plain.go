@@ -148,7 +148,7 @@ func (c *call) applyWrite(key *transaction.Key, options *wire.Options, value []b
 		if options.Condition == wire.ConditionExpiring && options.ExpiryKind == wire.ExpiryNone {
 			key.SetExpiry(0) // After an approved loss, a PERSIST is stored even if it changes nothing.
 		} else if exists(key) {
-			key.ConfirmCondition()
+			key.ConfirmCondition(options.Condition == wire.ConditionAbsent)
 		}
 		return false
 	case c.spec.Operation == wire.OperationSet && options.ExpiryKind == wire.ExpiryKeep:

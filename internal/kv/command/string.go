@@ -36,7 +36,7 @@ func runSetManyIfAbsent(c *call) {
 	}
 	for _, name := range c.spec.IterateKeys(c.arguments) {
 		if key := c.transaction.OpenKey(name); exists(key) && c.err == nil {
-			key.ConfirmCondition()
+			key.ConfirmCondition(true)
 		}
 	}
 }

@@ -51,14 +51,14 @@ func (k *Key) SetElementAnnotations(name []byte, annotations model.Annotations) 
 	}
 }
 
-// ConfirmCondition records that a write has been skipped because of the key's state. That may be so only because an earlier write is
-// lost, which a replay must then not apply without a review.
-func (k *Key) ConfirmCondition() {
+// ConfirmCondition records that a write has been skipped because of the key's state or, with needsAbsence, its existence. That may be so only
+// because an earlier write is lost, which a replay must then not apply without a review.
+func (k *Key) ConfirmCondition(needsAbsence bool) {
 	if !k.transaction.mayPrecedeReplay() {
 		return
 	}
 	k.load()
-	inheritance, isNeeded := k.record.Inheritance.Confirm(k.record.Type, k.record.Decree, k.transaction.source.GetFirstDecreeAfterLoss())
+	inheritance, isNeeded := k.record.Inheritance.Confirm(k.record.Type, needsAbsence, k.record.Decree, k.transaction.source.GetFirstDecreeAfterLoss())
 	if isNeeded {
 		k.record.Inheritance, k.isChanged = inheritance, true
 	}
@@ -70,10 +70,10 @@ func (k *Key) ConfirmElementCondition(name []byte) {
 	switch {
 	case !t.mayPrecedeReplay():
 	case k.GetType() == model.TypeNone:
-		k.ConfirmCondition()
+		k.ConfirmCondition(false)
 	case k.openCollection() && k.findChange(name) < 0:
 		annotations, decree := t.source.FindElementAnnotations(k.collection, name)
-		inheritance, isNeeded := annotations.Inheritance.Confirm(model.TypeElement, decree, t.source.GetFirstDecreeAfterLoss())
+		inheritance, isNeeded := annotations.Inheritance.Confirm(model.TypeElement, false, decree, t.source.GetFirstDecreeAfterLoss())
 		if !isNeeded {
 			return
 		}

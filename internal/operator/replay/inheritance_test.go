@@ -70,6 +70,10 @@ func TestOnlyAnAssignmentSupersedesALostWrite(t *testing.T) {
 		"skipped other member":       {"ZADD k 9 m 1 n", "ZREM k n", "ZADD k GT 5 m", "ZCARD k", "applied => 1", ""},
 		"skipped field":              {"HSET k f a g a", "HDEL k f", "HSETNX k f b", "HGET k f", "undecidable => a", ""},
 		"skipped string":             {"SET k old", "DEL k", "PEXPIREAT k 9000, SETNX k last", "", "undecidable => old 9000", ""},
+		"skipped in both histories":  {"SET k old", "SET k new", "SETNX k last", "", "applied => new -1", ""},
+		"skipped before an expiry":   {"SET k old", "DEL k", "SETNX k last, PEXPIREAT k 9000", "", "undecidable => old 9000", ""},
+		"skipped after two writes":   {"SET k old", "SET k new;, DEL k;", "SETNX k last", "", "applied undecidable => new -1", "undecidable => old -1"},
+		"skipped, lost key expired":  {"SET k old", "SET k new PXAT 2000", "SETNX k last", "", "undecidable => old -1", ""},
 		"skipped strings":            {"SET k old", "DEL k", "MSETNX other x k last", "", "undecidable => old -1", ""},
 		"skipped after assignment":   {"SET k old", "DEL k", "SET k last, SETNX k x", "", "changed_since => last -1", ""},
 		"skipped expiry":             {"RPUSH k a; PEXPIREAT k 9000", "PEXPIREAT k 5000", "PEXPIREAT k 7000 GT", "PEXPIRETIME k", "undecidable => 9000", ""},
@@ -294,8 +298,8 @@ func TestSkippedWriteIsStoredOnceForEachApproval(t *testing.T) {
 	p.version = model.AnnotationVersion - 1
 	require.Zero(t, countEntries())
 	p.version = model.AnnotationVersion
-	for range 2 {
-		require.Equal(t, 5, countEntries())
+	for _, expected := range []int{6, 5} { // The second time, the first entry of s keeps both of its flags.
+		require.Equal(t, expected, countEntries())
 		p.flushLog()
 		require.Zero(t, countEntries())
 		p.loseWrites("SET other x", false)

@@ -96,8 +96,8 @@
   test: TestExpiryThatASecondLossHasKeptReplacesNoneOfTheFirst
 - name: skipped_write_is_stored
   file: model/inheritance.go
-  text: 'return confirmed, !isConfirmed &&'
-  replacement: 'return confirmed, false && !isConfirmed &&'
+  text: 'return confirmed, (!isConfirmed'
+  replacement: 'return confirmed, false && (!isConfirmed'
   package: operator/replay
   test: TestOnlyAnAssignmentSupersedesALostWrite
 - name: replay_of_another_loss_is_a_change
