@@ -8,7 +8,7 @@
 
 **First fix.** It treated that as a jump back, unless the stored jump was over 15 h. That left the loss for larger errors, and counted no time for the outage.
 
-**Fix.** Clocks that start behind the stored time [bound nothing](row-2133-clock-invariant.md), whatever the distance. Relative expiries are refused until the clocks pass that time, or an operator confirms them.
+**Fix.** Clocks that start behind the stored time [bound nothing](row-2133-clock-invariant.md), whatever the distance. Relative expiries are refused until the clocks are stepped ahead by that distance, or an operator confirms them.
 That covers a first slow start too, unless its outage was longer than the error.
 
 **Tests.** `TestSecondSlowStartShortensNoTTL`, `TestStartBehindTheStoredTimeShortensNoTTL`. On real processes with clocks a day slow, 20 of 20 acknowledged keys expired before the fix. Now those writes are refused.

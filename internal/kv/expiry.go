@@ -12,6 +12,9 @@ import (
 // A key is absent once the committed cluster time has passed its expiry, and present while the node's estimate has not.
 // In between, its requests wait for the metadata service to commit a later time.
 
+// maxRetriedDispute is the milliseconds within which a key in dispute must be due by both times for a router to retry its request.
+const maxRetriedDispute model.ClusterTime = 1000
+
 // Clock is a node's view of the cluster time.
 type Clock interface {
 	// EstimateClusterTime returns a time that is not below any that the metadata service has committed. Unless isAgreed is
@@ -55,12 +58,23 @@ func (m *Machine) AwaitExpiry(wait *ExpiryWait, expiresAt model.ClusterTime, rep
 		return
 	}
 	m.env.Clock.AwaitClusterTime(expiresAt, func(isSettled bool) {
-		if isSettled {
+		switch {
+		case isSettled:
 			repeat()
-		} else {
+		case m.env.Clock.IsExpiryDisputed(max(expiresAt-maxRetriedDispute, 1)):
+			refuse(wire.Response{Status: wire.StatusTryAgain, Detail: wire.DisputedTimeDetail})
+		default:
 			refuse(wire.Response{Status: wire.StatusTryAgain, Detail: "a key is due to expire, and the cluster time has not been committed"})
 		}
 	})
+}
+
+// describeUnknownExpiry returns the detail of a refusal for a relative expiry that computeExpiry does not know.
+func (e *Environment) describeUnknownExpiry() string {
+	if _, isAgreed := e.Clock.EstimateClusterTime(); isAgreed {
+		return wire.DisputedTimeDetail
+	}
+	return errTimeNotAgreed.Error()
 }
 
 // computeExpiry returns the expiry that options give to the key of current, and whether that has certainly passed. It

@@ -13,7 +13,7 @@ import (
 // maxDiscardedCount bounds source.discardedCount.
 const maxDiscardedCount = model.MaxTransactionReadCount
 
-var errTimeNotAgreed = errors.New("too few wall clocks agree on the time for a relative expiry, or they have jumped")
+var errTimeNotAgreed = errors.New("too few wall clocks agree on the time for a relative expiry")
 
 // source is the transaction.Source of one run: the state at the end of the log, from memory alone. What that lacks is noted in
 // reads, and reads as absent.

@@ -94,7 +94,9 @@ func (m *Machine) evaluateTransaction(write *Write, wait ExpiryWait, result *Res
 		return OutcomeAwaitsExpiry
 	case errors.Is(err, transaction.ErrIncomplete):
 		return refuseTransaction(result, wire.StatusDamaged, err.Error())
-	case errors.Is(err, ErrUndecided) || errors.Is(err, errTimeNotAgreed):
+	case errors.Is(err, errTimeNotAgreed):
+		return refuseTransaction(result, wire.StatusTryAgain, run.source.machine.env.describeUnknownExpiry())
+	case errors.Is(err, ErrUndecided):
 		return refuseTransaction(result, wire.StatusTryAgain, err.Error())
 	case err != nil:
 		return refuseTransaction(result, wire.StatusInvalid, err.Error())

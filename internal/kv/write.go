@@ -145,7 +145,7 @@ func (m *Machine) decideWrite(write *Write, options *wire.Options, current *tabl
 	response := &result.Response
 	expiresAt, hasPassed, isKnown := m.env.computeExpiry(options, current)
 	if !isKnown {
-		response.Status, response.Detail = wire.StatusTryAgain, errTimeNotAgreed.Error()
+		response.Status, response.Detail = wire.StatusTryAgain, m.env.describeUnknownExpiry()
 		return OutcomeRefused
 	}
 	if current.Type.IsCollection() && needsString(options) {

@@ -49,7 +49,7 @@ type timeState struct {
 	// lead is how far renewal was ahead of the median wall clock, and lag how far it was behind the upper median.
 	lead, lag   model.ClusterTime
 	minEstimate model.ClusterTime
-	// disputed is the wire.TimeAssignment.Disputed of renewal.
+	// disputed is the wire.TimeAssignment.Disputed of renewal, or of the last assignment while that is 0.
 	disputed          model.ClusterTime
 	witness           model.TimeWitness
 	refusesTimeToLive bool
@@ -142,7 +142,7 @@ func (n *Node) IsExpiryDisputed(expiresAt model.ClusterTime) bool {
 	elapsed := n.driver.Now() - state.renewalSentAt
 	elapsed += elapsed * model.MaxClockDriftPercent / 100
 	earlier := max(state.received, state.renewal-state.disputed+model.ClusterTime(elapsed.Milliseconds()))
-	return state.disputed != 0 && !earlier.HasPassed(expiresAt)
+	return state.renewal != 0 && state.disputed != 0 && !earlier.HasPassed(expiresAt)
 }
 
 // requestTime starts the next step that the committed time needs to pass expiresAt.
@@ -168,6 +168,9 @@ func (n *Node) applyCommittedTime(committed model.ClusterTime) {
 
 func (s *timeState) applyProvisionalTime(assigned wire.TimeAssignment, now time.Duration) {
 	s.provisional, s.provisionalAt = assigned.Provisional, now
+	if s.renewal == 0 {
+		s.disputed = assigned.Disputed
+	}
 	s.latestOffset = max(s.latestOffset, assigned.Latest-model.ClusterTime(now.Milliseconds()))
 }
 

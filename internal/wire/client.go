@@ -76,6 +76,9 @@ const (
 // LoneReplicaDetail explains the StatusReadOnly of a lone reader, and RouteReadOnly.
 const LoneReplicaDetail = "every other replica is down or has a full disk; `salvor status` tells which"
 
+// DisputedTimeDetail explains a StatusTryAgain that lasts until the wall clocks are corrected or confirmed. A router does not retry it.
+const DisputedTimeDetail = "the wall clocks have jumped, and an expiry depends on which time is right; `salvor status` tells how to end that"
+
 // OverloadedPartitionDetail explains the StatusTryAgain of a write that would not commit within its timeout.
 const OverloadedPartitionDetail = "the partition is overloaded: earlier writes await their commit"
 

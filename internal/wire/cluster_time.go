@@ -33,7 +33,8 @@ type TimeAssignment struct {
 	FormerTrusted model.RetiredNumber
 	// RefusesTimeToLive is set while such a jump could lengthen a time to live by too much, or shorten it. It needs model.ClockJumpVersion.
 	RefusesTimeToLive bool
-	// Disputed is the milliseconds by which such a jump puts Current ahead of what the leader would commit. It needs model.ClockJumpVersion.
+	// Disputed is the milliseconds by which such a jump puts Current ahead of what the leader would commit. While Current is 0, it is the most
+	// by which one may put the node's entries ahead. It needs model.ClockJumpVersion.
 	Disputed model.ClusterTime
 	// Trusted is the time without unconfirmed jumps of the wall clocks, or nil until the leader has the node's own. It needs model.ClockJumpVersion.
 	Trusted *model.TrustedTime

@@ -392,7 +392,7 @@ func TestLostTransactionsAreReplayedOnceOrListed(t *testing.T) {
 	}
 }
 
-// expireKeys advances the clocks by two hours, and confirms that until keys have expired. A read of them waits for the confirmation.
+// expireKeys advances the clocks by two hours, and confirms that until keys have expired. A read of them is refused until the confirmation.
 func (s lossScript) expireKeys(tag, keys string) {
 	require.NoError(s.t, s.ShiftClock(2*time.Hour, "all"))
 	ctx, cancel := context.WithCancel(s.t.Context())
@@ -407,7 +407,12 @@ func (s lossScript) expireKeys(tag, keys string) {
 		}
 	})
 	require.Eventually(s.t, func() bool {
-		return s.runTransaction(tag, "EXISTS "+keys) == "0"
+		command := client.Command{"EXISTS"}
+		for key := range strings.FieldsSeq(keys) {
+			command = append(command, strings.Replace(key, "@", "{"+tag+"}", 1))
+		}
+		result := s.store.Transact(ctx, client.Transaction{Commands: []client.Command{command}})
+		return result.Err == nil && result.Replies[0].String() == "0"
 	}, testTimeout, 50*time.Millisecond)
 }
 

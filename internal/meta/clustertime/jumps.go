@@ -3,6 +3,7 @@ package clustertime
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -106,6 +107,35 @@ func (k *Keeper) addTrustedTime(assignment *wire.TimeAssignment, node model.Node
 	}
 }
 
+// estimateDisputedTime returns wire.TimeAssignment.Disputed before the trusted clock has started. The node dates its entries by
+// provisional, or by its own wall clock if that is 0.
+func (k *Keeper) estimateDisputedTime(node model.NodeID, provisional model.ClusterTime) model.ClusterTime {
+	if !k.GetDefinition().HasVersion(model.ClockJumpVersion) {
+		return 0
+	}
+	jump := max(k.State.ClockJump, 0)
+	wall, isKnown := k.readings[node]
+	if !isKnown {
+		return toClusterTime(jump)
+	} else if provisional != 0 {
+		wall = toDuration(provisional) - k.Now()
+	}
+	// Until the clocks agree, any of them may be right that is not behind the stored time.
+	earliest, storedWall := wall-jump, k.getStoredWall()
+	for _, clock := range slices.AppendSeq(append(k.listMemberClocks(maxReadingDelay), k.getOwnOffset()), maps.Values(k.readings)) {
+		if clock >= storedWall-maxFollowedStep {
+			earliest = min(earliest, clock-jump)
+		}
+	}
+	for _, witness := range k.witnesses {
+		earliest = min(earliest, witness.offset)
+	}
+	if wall-earliest <= maxFollowedStep {
+		return 0
+	}
+	return toClusterTime(wall - earliest)
+}
+
 // ConfirmClockJump is `salvor clock confirm`. present is the operator's time: readings that precede a correction of the clocks by
 // a moment must not be confirmed. The confirmation is durable once IsConfirmationStored holds.
 func (k *Keeper) ConfirmClockJump(present time.Time) (api.ClockJump, error) {
@@ -139,7 +169,7 @@ func (k *Keeper) listJumpConditions() []api.Condition {
 	var cause string
 	switch jump := k.trusted.getJump(); {
 	case k.trusted.isBelowFloor():
-		cause = fmt.Sprintf("most wall clocks are %v behind the time before the restart, so writes with a relative expiry answer TRYAGAIN",
+		cause = fmt.Sprintf("most wall clocks have gone back by at least %v while the cluster was stopped, so writes with a relative expiry answer TRYAGAIN",
 			(k.trusted.offset + k.trusted.FloorLead - k.trusted.wall).Round(time.Second))
 	case k.lacksUpperBound():
 		cause = "no two wall clocks have agreed since the restart, so keys expire by the earliest, and writes with a relative expiry answer TRYAGAIN"

@@ -168,6 +168,7 @@ func (k *Keeper) GetTimeAssignment(node model.NodeID) wire.TimeAssignment {
 		k.addTrustedTime(&assignment, node)
 	} else {
 		assignment.Provisional = k.getProvisionalTime(node)
+		assignment.Disputed = k.estimateDisputedTime(node, assignment.Provisional)
 		if reading, isKnown := k.readings[node]; isKnown && k.latest-reading > Tolerance {
 			assignment.Latest = model.ClusterTime((k.Now() + k.latest).Milliseconds())
 		}

@@ -1,6 +1,7 @@
 package clustertime
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -19,6 +20,11 @@ func (k *Keeper) getStoredTime() *model.TrustedTime {
 		return &model.TrustedTime{Time: k.State.Time}
 	}
 	return k.State.TrustedTime
+}
+
+// getStoredWall returns the offset of a clock that shows the stored time of the wall clocks now, or the time 0 if there is none.
+func (k *Keeper) getStoredWall() Offset {
+	return toDuration(cmp.Or(k.getStoredTime(), &model.TrustedTime{}).Time) + k.State.ClockJump - k.Now()
 }
 
 // AddWitness takes the present trusted time of a process, or nil. source is a node's address, a member's name, or "" for the leader.
@@ -80,11 +86,10 @@ func (k *Keeper) hasUnheardProcess() bool {
 // newOrigin returns the trusted time after an outage that only the wall clocks have measured. They are taken to have kept their
 // error during it, unless other clocks or the stored time contradict that.
 func (k *Keeper) newOrigin(wall Offset, votes []Offset) *timeline {
-	origin, storedWall := &timeline{offset: wall}, -k.Now()
+	origin, storedWall := &timeline{offset: wall}, k.getStoredWall()
 	stored := k.getStoredTime()
 	if stored != nil {
 		*origin = newTimeline(stored, k.Now())
-		storedWall = origin.offset + k.State.ClockJump
 	}
 	origin.Origin = k.GetBallotBase()
 	isSlow := func(offset Offset) bool { return offset < storedWall-maxFollowedStep }

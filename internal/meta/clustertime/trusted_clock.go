@@ -63,12 +63,15 @@ type trustedClock struct {
 	// wall is the median wall clock at updatedAt. smoothed follows it as fast as clocks can drift, and takes each of its jumps at once.
 	wall, smoothed Offset
 	updatedAt      time.Duration
+	// pendingDrift is how far smoothed has moved since it last reached wall. During a jump, it counts only once it reaches it again:
+	// clocks that keep ahead of it are being slewed, and do not drift.
+	pendingDrift time.Duration
 	// isStarted is set by the first agreement of the wall clocks. Until then, each update derives the timeline anew.
 	isStarted bool
 }
 
 func (c *trustedClock) setTimeline(next timeline, wall Offset, now time.Duration) {
-	c.timeline, c.wall, c.smoothed, c.updatedAt = next, wall, wall, now
+	c.timeline, c.wall, c.smoothed, c.updatedAt, c.pendingDrift = next, wall, wall, now, 0
 }
 
 // getJump returns how far the wall clocks have jumped ahead, or 0.
@@ -91,14 +94,18 @@ func (c *trustedClock) isBelowFloor() bool {
 
 // followWallClock takes the median wall clock once isStarted is set. isDecisive tells that the present votes agree on it.
 func (c *trustedClock) followWallClock(wall Offset, isDecisive bool, now time.Duration) {
-	if c.getJump() == 0 {
-		c.smoothed = c.offset
+	hasJumped := c.getJump() != 0
+	if !hasJumped {
+		c.smoothed, c.pendingDrift = c.offset, 0
 	}
 	if distance, maxDrift := wall-c.smoothed, getMaxDrift(now-c.updatedAt); distance.Abs() > maxFollowedStep {
-		c.smoothed = wall
+		c.smoothed, c.pendingDrift = wall, 0
 	} else if isDecisive {
 		drift := min(max(distance, -maxDrift), maxDrift)
-		c.smoothed, c.offset = c.smoothed+drift, c.offset+drift
+		c.smoothed, c.pendingDrift = c.smoothed+drift, c.pendingDrift+drift
+		if !hasJumped || drift == distance {
+			c.offset, c.pendingDrift = c.offset+c.pendingDrift, 0
+		}
 	}
 	c.wall, c.updatedAt = wall, now
 	if c.getJump() == 0 && !c.IsTentative && !c.isBelowFloor() {

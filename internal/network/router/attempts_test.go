@@ -251,3 +251,12 @@ func TestLateWriteLengthensTheDeadlinesOfItsNode(t *testing.T) {
 	}
 	require.EqualValues(t, 3, cluster.Nodes[0].RequestCount.Load())
 }
+
+func TestRefusalForADisputedTimeIsNotRetried(t *testing.T) {
+	cluster, router := startRouter(t)
+	requests := captureRequests(cluster.Nodes[0], &wire.Response{Status: wire.StatusTryAgain, Detail: wire.DisputedTimeDetail})
+	outcome := submitRequest(t, router, newGet(cluster.FindKey(0)))
+	routertest.Receive(t, requests)
+	require.ErrorIs(t, routertest.Receive(t, outcome), ErrTryAgain)
+	require.Empty(t, requests)
+}

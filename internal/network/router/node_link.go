@@ -407,7 +407,7 @@ func (r *Router) handleRefusal(call *Call, response *wire.Response, now time.Dur
 		class = ErrWrongType
 	}
 	switch {
-	case !call.attempts.MayHaveEffect() && !errors.Is(class, ErrTryAgain):
+	case !call.attempts.MayHaveEffect() && (!errors.Is(class, ErrTryAgain) || response.Detail == wire.DisputedTimeDetail):
 		r.failCall(call, call.newError(class, cause))
 	case response.Finding == model.FindingUndecidable:
 		call.detach()

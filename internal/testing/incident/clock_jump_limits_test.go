@@ -260,3 +260,59 @@ func TestFollowerThatKeptRunningIsAWitness(t *testing.T) {
 		s.requireValues(write)
 	})
 }
+
+func TestGradualCorrectionEndsAJump(t *testing.T) {
+	runVariants(t, sim.Options{}, map[string]time.Duration{"ahead": 20 * time.Second, "back": -20 * time.Second}, func(s *scenario, jump time.Duration) {
+		const stepCount = 480
+		s.writeExpiringKey(time.Hour)
+		s.jumpAllClocks(jump)
+		for range stepCount {
+			s.ShiftAllWallClocks(-jump / stepCount)
+			s.Run(500 * time.Millisecond)
+		}
+		s.Run(2 * observationPeriod)
+		require.False(s.t, s.HasClockJump())
+	})
+}
+
+func TestOnlyALastingRefusalNamesTheDispute(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		const ttl = 10 * time.Second
+		write, dueAt := s.writeExpiringKey(ttl), s.Now()+ttl
+		s.jumpAllClocks(year)
+		require.Equal(s.t, wire.DisputedTimeDetail, s.requestTimeToLive(ttl).Response.Detail)
+		require.Equal(s.t, wire.DisputedTimeDetail, s.Request(s.getServer().ID, wire.OperationGet, write.Key).Response.Detail)
+		s.Run(dueAt - 2*quietPeriod - s.Now())
+		require.NotEqual(s.t, wire.DisputedTimeDetail, s.Request(s.getServer().ID, wire.OperationGet, write.Key).Response.Detail)
+	})
+}
+
+// The feed subtracts Disputed from the time of an entry.
+func TestFirstEntriesAfterARestartDuringAJumpNameIt(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.writeExpiringKey(time.Hour)
+		s.jumpAllClocks(2 * time.Hour)
+		s.restartCluster(s.a, s.b)
+		s.requireTrueFeedTime()
+	})
+}
+
+func TestEntriesNameTheDistanceOfTwoClocksThatDisagree(t *testing.T) {
+	runVariants(t, sim.Options{}, clockErrors, func(s *scenario, clockError time.Duration) {
+		s.storeTrustedTime()
+		s.restartCluster(s.a, s.b)
+		s.a.ShiftWallClock(clockError)
+		s.ShiftLeaderWallClock(max(clockError, 0))
+		s.Run(agreementWaitDuration)
+		s.requireTrueFeedTime()
+	})
+}
+
+// requireTrueFeedTime writes a key once nodes a and b are the write set.
+func (s *scenario) requireTrueFeedTime() {
+	s.waitForWriteSet(s.a, s.b)
+	s.writeKey()
+	entries, _ := s.getServer().GetReplica(0).GetEntries()
+	last := entries[len(entries)-1]
+	require.InDelta(s.t, s.GetTrueWallTime(), last.Time-int64(last.Disputed)*int64(time.Millisecond), float64(time.Minute))
+}

@@ -170,7 +170,7 @@ func TestJumpLongAfterARestartDoesNotEndByItself(t *testing.T) {
 
 func TestSmallJumpExpiresNoKeyEarly(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
-		const ttl, jump = 5 * time.Minute, 10 * time.Second
+		const ttl, jump = 5 * time.Minute, 5 * time.Second
 		write, dueAt := s.writeExpiringKey(ttl), s.Now()+ttl
 		s.jumpAllClocks(jump)
 		s.Run(dueAt - 2*time.Second - s.Now())

@@ -166,3 +166,21 @@
   replacement: ''
   package: meta/clustertime
   test: TestMemberContinuesOnlyANewTrustedTime
+- name: slew_during_a_jump_is_no_drift
+  file: meta/clustertime/trusted_clock.go
+  text: '!hasJumped || drift == distance'
+  replacement: 'true'
+  package: testing/incident
+  test: TestGradualCorrectionEndsAJump
+- name: first_entries_name_a_stored_jump
+  file: meta/clustertime/keeper.go
+  text: 'assignment.Disputed = k.estimate'
+  replacement: '_ = k.estimate'
+  package: testing/incident
+  test: TestFirstEntriesAfterARestartDuringAJumpNameIt
+- name: disputed_time_is_not_retried
+  file: network/router/node_link.go
+  text: ' || response.Detail == wire.DisputedTimeDetail'
+  replacement: ''
+  package: network/router
+  test: TestRefusalForADisputedTimeIsNotRetried
