@@ -10,6 +10,7 @@
 
 The first version accepted a new `WATCH` on that connection, and counted its timeout from the pause. The same test then lost 1 to 6 updates at the close, 4 s later. Such a `WATCH` is now refused,
 and the timeout starts with the connection's next command (`TestPausedConnectionStartsNoFurtherWatch`).
+That in turn had lifted the limit on a stalled command (`TestStalledCommandClosesAPausedConnection`).
 
 **Rejected:** letting that connection resume its work. The node would have to tell the input from before the pause from later input, also behind a full socket buffer.
 

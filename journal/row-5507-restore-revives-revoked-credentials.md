@@ -11,3 +11,6 @@
 **Rejected:** revocations in the archive. A restore to an earlier time must still have the later ones, and whoever can write the store could then lock the operators out.
 
 **Test.** `TestRestoreKeepsRevocations`, on real processes. **Cost:** one request to each process for each line. The log has only the revocations that were made with that directory.
+
+The first version waited 5 s for a silent process at each line, which an independent test of the fix found. A process that fails once is now left to the relay
+(`TestRepeatedRevocationsSkipAProcessThatHasFailed`).

@@ -84,8 +84,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		count, err = c.socket.Read(buffer)
 	}
 	for count == 0 && isInterruption(err) && c.awaitsExecAfterPause() {
-		_ = c.socket.SetReadDeadline(c.execDeadline)
-		if err = c.server.readCtx.Err(); err != nil {
+		deadline := cmp.Or(c.execDeadline, c.readDeadline)
+		_ = c.socket.SetReadDeadline(deadline)
+		if c.server.readCtx.Err() != nil || !deadline.IsZero() && !time.Now().Before(deadline) {
 			break
 		}
 		count, err = c.socket.Read(buffer)

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -70,5 +71,17 @@ func TestPausedConnectionStartsNoFurtherWatch(t *testing.T) {
 	f.stopClock(maxBusyGap, func() {})
 	client.sendInput("WATCH other\n")
 	client.requireLines("-TRYAGAIN .*paused.*")
+	client.requireClosedWithoutReply()
+}
+
+func TestStalledCommandClosesAPausedConnection(t *testing.T) {
+	limits := defaultLimits
+	limits.clientTimeout = time.Second
+	t.Parallel()
+	f := startServer(t, routertest.Start(t, 6), limits)
+	client := f.dialServer()
+	client.sendInput("WATCH key\n")
+	client.requireLines(`\+OK`)
+	f.stopClock(maxBusyGap, func() { client.sendInput("*2\r\n$3\r\nGET\r\n") })
 	client.requireClosedWithoutReply()
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -49,10 +50,32 @@ func (c *Client) ListCredentialReports(ctx context.Context) []CredentialReport {
 // Revoke sends revocation to every member, and every node of the cluster file, once. Those without an Error have stored it.
 func (c *Client) Revoke(ctx context.Context, revocation wire.Revocation) []CredentialReport {
 	c.SearchMembers(ctx, memberReportTimeout)
+	return c.sendRevocation(ctx, c.directory.ListMembers(), c.cluster.Nodes, revocation)
+}
+
+// RepeatRevocations is Revoke for each of revocations. It asks no process again that has failed, since the others relay them to it.
+func (c *Client) RepeatRevocations(ctx context.Context, revocations []wire.Revocation) error {
+	c.SearchMembers(ctx, memberReportTimeout)
+	members, nodes := slices.Clone(c.directory.ListMembers()), slices.Clone(c.cluster.Nodes)
+	for _, revocation := range revocations {
+		reports, hasFailed := c.sendRevocation(ctx, members, nodes, revocation), map[string]bool{}
+		for _, report := range reports {
+			hasFailed[report.Name] = report.Error != ""
+		}
+		members = slices.DeleteFunc(members, func(member config.Meta) bool { return hasFailed[member.Name] })
+		if nodes = slices.DeleteFunc(nodes, func(node config.Node) bool { return hasFailed[node.Name] }); len(members) == 0 {
+			return fmt.Errorf("no member has confirmed the earlier revocation of %s, so repeat the command; %s: %s",
+				credentials.DescribeRevocation(revocation), reports[0].Name, reports[0].Error)
+		}
+	}
+	return nil
+}
+
+func (c *Client) sendRevocation(ctx context.Context, members []config.Meta, nodes []config.Node, revocation wire.Revocation) []CredentialReport {
 	if c.credential != nil {
 		revocation = c.credential.SignRevocation(revocation)
 	}
-	return c.collectCredentialReports(ctx, c.directory.ListMembers(), c.cluster.Nodes, PathRevoke, api.Request{Revocation: revocation})
+	return c.collectCredentialReports(ctx, members, nodes, PathRevoke, api.Request{Revocation: revocation})
 }
 
 // ListOwnConditions returns the condition, if any, of the client's own certificate.

@@ -82,7 +82,7 @@ func addSettingsFlag(command *cobra.Command) func() (config.Settings, error) {
 		if settings.Archive, err = getArchiveURL(command); err != nil {
 			return settings, err
 		}
-		document := ""
+		document, hasMarkHolders := "", false
 		for _, assignment := range *assignments {
 			name, value, _ := strings.Cut(assignment, "=")
 			document += name + ": " + value + "\n"
@@ -90,7 +90,8 @@ func addSettingsFlag(command *cobra.Command) func() (config.Settings, error) {
 			if err := config.DecodeYAML("--set", []byte(document), &settings); err != nil {
 				return settings, newUsageError("%w", err)
 			}
-			if name == "mark_holders" && value != "" {
+			// Each pass decodes the earlier assignments again.
+			if hasMarkHolders = hasMarkHolders || name == "mark_holders" && value != ""; hasMarkHolders {
 				settings.MarkHolders = settings.MarkHolders.ToOverride()
 			}
 			// A zero overrides nothing, so it is accepted only for a setting whose default it is.

@@ -12,8 +12,8 @@ import (
 
 func TestInitWritesListedProcessesAndNeverOverwrites(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "cluster.yaml")
-	result := runCommandLine(t, "init", "--cluster", path, "--partitions", "8", "--recovery", "manual", "--set", "lease=2s",
-		"--set", "mark_holders=0", "--meta", "m0=meta.internal:7400",
+	result := runCommandLine(t, "init", "--cluster", path, "--partitions", "8", "--recovery", "manual", "--set", "mark_holders=0",
+		"--set", "lease=2s", "--meta", "m0=meta.internal:7400",
 		"--node", "a=r0=10.0.0.1:7410", "--node", "b=r1=10.0.0.2:7410:6379", "--node", "c=r1=[fd00::1]:7410:6379")
 	require.Equal(t, exitDone, result.exitCode, result.stderr)
 	require.Equal(t, exitFailed, runCommandLine(t, "init", "--cluster", path, "--partitions", "8", "--nodes", "3").exitCode)

@@ -89,19 +89,12 @@ func sendLoggedRevocations(o operation) error {
 		return nil
 	}
 	revocations, err := credentials.ReadRevocationLog(o.cluster)
-	if err != nil {
+	if err != nil || len(revocations) == 0 {
 		return err
 	} else if slices.ContainsFunc(revocations, o.client.IsRefusedBy) {
 		return fmt.Errorf("%s revokes this command's certificate. Repeat it with another --%s", credentials.RevocationLogFile, credentialFlag)
 	}
-	for _, revocation := range revocations {
-		reports := o.client.Revoke(o.Context(), revocation)
-		if !slices.ContainsFunc(reports, func(report admin.CredentialReport) bool { return report.Error == "" }) {
-			return fmt.Errorf("no process has confirmed the earlier revocation of %s, so repeat the command; %s",
-				credentials.DescribeRevocation(revocation), formatReportError(reports[0]))
-		}
-	}
-	return nil
+	return o.client.RepeatRevocations(o.Context(), revocations)
 }
 
 func formatReportError(report admin.CredentialReport) string {
