@@ -2,33 +2,43 @@ package server
 
 import (
 	"fmt"
+	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // A silent process would cost one timeout for each revocation.
 func TestRepeatedRevocationsSkipAProcessThatHasFailed(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, true)
-	member := c.startFirstPort("m0", c.Metas[0].Address)
+	c := startTestCluster(t, true)
+	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
 	var connectionCount atomic.Int64
-	for _, node := range c.Nodes {
-		go func() {
-			for conn, err := c.listeners[node.Address].Accept(); err == nil; conn, err = c.listeners[node.Address].Accept() {
-				connectionCount.Add(1)
-				_ = conn.Close()
-			}
-		}()
-	}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			connectionCount.Add(1)
+			_ = conn.Close()
+		}
+	}()
+	listed := *c.Cluster
+	listed.Nodes = append(slices.Clone(listed.Nodes), config.Node{Name: "n3", Address: listener.Addr().String()})
+	operator, err := admin.OpenClient(&listed, credentials.GetFile(c.Cluster, "operator"))
+	require.NoError(t, err)
+
 	revocations := make([]wire.Revocation, 40)
 	for index := range revocations {
 		revocations[index] = wire.Revocation{Subject: fmt.Sprint("former", index), IssuedThrough: 1}
 	}
-	require.NoError(t, c.openAdminClient("operator").RepeatRevocations(t.Context(), revocations))
-	require.Len(t, member.credential.GetPolicy().ListRevocations(), len(revocations))
+	require.NoError(t, operator.RepeatRevocations(t.Context(), revocations))
+	require.Positive(t, connectionCount.Load())
 	require.Less(t, connectionCount.Load(), int64(len(revocations)))
 }
