@@ -21,6 +21,9 @@ It also refuted two first attempts, which had flagged only the value or only the
 
 The first integrated form also withheld a lost `SET` after a skipped `SET ... NX`, which both histories skip. The scenario `replay_from_log` of `TestPromises` found that. Such a string now has its own flag, which withholds only a removal.
 
+An independent test of the fix then found that a write was not stored if a replay had written the state that skipped it, so the next lost write undid it: 253 to 643 of 5,000 under load.
+Each replay now counts like a new approval for that (`TestSkippedWriteBetweenTwoReplaysIsKept`).
+
 **Cost.** In a partition that has had a loss or a restore, the first skipped write of a key is a write: it aborts a `WATCH`, appears in the feed, and needs disk space. More lost writes need a review.
 
 **Limit.** A removal that names no element, such as `LTRIM` or `ZREMRANGEBYSCORE`, precedes the lost additions, whether or not it had an effect.

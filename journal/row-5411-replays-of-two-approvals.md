@@ -8,6 +8,7 @@
 | The disks of the second approval returned first, and its `EXPIRE` wrote the old value again. The first's `SET` was then `changed_since` | That replay looked like an assignment |
 | With both items, a collection lost the expiry of the first loss | The second had emptied the key, which counted as an extension of that expiry |
 | An expiry of the first loss had passed, and removed a collection that the second had made persistent | The replay applied each in turn. That expiry is now `undecidable`, and so are the second's writes if it has passed between the two replays |
+| A pop of the second loss removed the item that the first's replay had put back (found by an independent test of this fix) | It ran again on a key that counted as unchanged. It is now `undecidable`: `TestPopOfASecondLossTakesNoItemOfTheFirst` |
 
 **Invariant.** The lost writes of two approvals are of two histories. One replaces the replay of the other only if it is later, and states nothing that it has merely kept.
 

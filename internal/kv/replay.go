@@ -62,6 +62,8 @@ type replayedKey struct {
 	isSkipped bool
 	// isWritten is set once a command on the key has been selected.
 	isWritten bool
+	// isAssigned is set if one of those gives the whole key a value, and hasStatedExpiry if the lost transaction ends with its expiry.
+	isAssigned, hasStatedExpiry bool
 	// mergedNames holds the hashes for recordOrigin.
 	mergedNames []uint64
 	hasCounter  bool
@@ -182,7 +184,7 @@ func (r *replayRun) applyTransaction(scopeKey []byte) model.ReplayResult {
 	} else if r.hasExpiredInput(commands, replies) {
 		return model.ReplayReplacedKey
 	}
-	return max(result, r.keepRequiredStrings(), r.restoreLaterExpiries())
+	return max(result, r.checkAssignedKeys(), r.keepRequiredStrings(), r.restoreLaterExpiries())
 }
 
 // hasExpiredInput reports whether a write has found no key where its first run found one.
@@ -335,7 +337,9 @@ func (r *replayRun) selectCommands() (commands [][][]byte, result model.ReplayRe
 			isDependent = isDependent || change.Effect == command.EffectDependent
 			switch changeResult := r.checkChange(&change, isCounter); changeResult {
 			case model.ReplayApplied:
-				commands, r.keysByName[string(change.Words[1])].isWritten = append(commands, change.Words), true
+				key := r.keysByName[string(change.Words[1])]
+				commands, key.isWritten = append(commands, change.Words), true
+				key.isAssigned = key.isAssigned || command.IsKeyword(change.Words[0], "SET") || command.IsKeyword(change.Words[0], "PUT")
 			case model.ReplayOverwritten:
 				if isOverwritten = true; change.Effect != command.EffectExpiry {
 					result = model.ReplayMerged
@@ -348,6 +352,7 @@ func (r *replayRun) selectCommands() (commands [][][]byte, result model.ReplayRe
 			}
 		}
 	}
+	r.HasKeptState = r.HasKeptState || isDependent // Its first run has not seen the writes of an earlier loss.
 	switch {
 	case isChanged && r.Mode == model.ReplayExact:
 		return nil, model.ReplayWithheld

@@ -42,13 +42,17 @@ func (r *replayRun) hasInheritedValue(key *replayedKey, change *command.Change) 
 	case !target.Exists && target.Inheritance == model.EmptiedInheritance:
 		return !change.IsRemoval()
 	case !target.Exists: // Only a write that its condition has skipped sets that flag of an expiry.
-		return target.Inheritance.Expiry.HasFlag(model.AssignmentIsModified) && mayPrecede(target.Inheritance.Value, min(r.Since, r.Decree-1))
+		return target.Inheritance.Expiry.HasFlag(model.AssignmentIsModified) && r.precedesLostWrite(key, target.Inheritance.Value)
 	case r.mayLackInheritance(assignment) && mayBeComputed(key.Type, &target):
 		return true
 	default: // The entries that follow a damaged one have built on that.
-		return target.Inheritance.Value != 0 &&
-			(mayPrecede(assignment, min(r.Since, r.Decree-1)) || r.repeatsEarlierWrite(key, assignment.GetDecree(), r.Decree))
+		return target.Inheritance.Value != 0 && r.precedesLostWrite(key, assignment)
 	}
+}
+
+// precedesLostWrite reports whether assignment may be older than the lost transaction, or repeats an earlier lost one.
+func (r *replayRun) precedesLostWrite(key *replayedKey, assignment model.Assignment) bool {
+	return mayPrecede(assignment, min(r.Since, r.Decree-1)) || r.repeatsEarlierWrite(key, assignment.GetDecree(), r.Decree)
 }
 
 // mayHaveKeptElement reports whether the element name of key may have existed at the approval, and no later write has assigned it. No
@@ -134,6 +138,9 @@ func (r *replayRun) parseLostExpiries() {
 			expiresAt, _ := strconv.ParseInt(string(words[2]), 10, 64) // The command fails on any other argument.
 			r.keysByName[string(words[1])].lostExpiry = model.ClusterTime(expiresAt)
 		}
+		if len(words) > 1 && (command.IsKeyword(words[0], "PEXPIREAT") || command.IsKeyword(words[0], "PERSIST")) {
+			r.keysByName[string(words[1])].hasStatedExpiry = true
+		}
 	}
 }
 
@@ -199,6 +206,17 @@ func (r *replayRun) restoreLaterExpiries() model.ReplayResult {
 		}
 		written.SetExpiry(key.ExpiresAt)
 		written.SetInheritance(model.Inheritance{Value: written.GetInheritance().Value, Expiry: key.GetAssignments().Expiry})
+	}
+	return model.ReplayApplied
+}
+
+// checkAssignedKeys follows the commands. It returns model.ReplayApplied unless an expiry that the lost transaction has itself replaced
+// has passed since, and has removed the value that it assigns.
+func (r *replayRun) checkAssignedKeys() model.ReplayResult {
+	for _, key := range r.keys {
+		if key.isAssigned && key.hasStatedExpiry && !r.hasLostExpiryPassed(key) && r.view.OpenKey(key.name).GetType() == model.TypeNone {
+			return model.ReplayReplacedKey
+		}
 	}
 	return model.ReplayApplied
 }

@@ -199,6 +199,9 @@ func (r *runner) finishTransaction(write *Write, result *Result) Outcome {
 	if size > model.MaxTransactionEntrySize {
 		return refuseTransaction(result, wire.StatusInvalid, transaction.ErrWriteLimit.Error())
 	}
+	if machine := r.source.machine; r.request.Replay != nil { // A further replay may replace what this one writes.
+		machine.firstDecree = machine.log.GetNextDecree() + 1
+	}
 	entry := &write.Entry
 	result.AddedSize = max(size-entry.GetSize(), 0)
 	entry.Kind, entry.Key, entry.Value, entry.Previous = model.EntryTransaction, r.keys, r.content, string(r.replies)

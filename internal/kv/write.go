@@ -198,7 +198,7 @@ func (m *Machine) getInheritance(current *table.Version) model.Inheritance {
 	return current.GetAssignments()
 }
 
-// getFirstDecreeAfterLoss returns a decree from which on each write follows every approved loss.
+// getFirstDecreeAfterLoss returns a decree from which on each write follows every approved loss, and is no replay.
 func (m *Machine) getFirstDecreeAfterLoss() model.Decree {
 	if scope := m.getHistoryScope(); scope != m.firstDecreeScope {
 		m.firstDecree, m.firstDecreeScope = m.log.GetNextDecree(), scope

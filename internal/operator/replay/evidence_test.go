@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
 func TestCollectionThatASecondLossHasEmptiedReplacesNoWriteOfTheFirst(t *testing.T) {
@@ -132,4 +133,36 @@ func TestReplayFromOneMemberOfAWriteSetBlocksNoWriteOfTheOther(t *testing.T) {
 	complete.Node = "n1"
 	p.items[0], p.pages["0e"] = complete, page
 	require.Equal(t, "superseded applied => newest -1", p.replayItems(Options{})+" => "+p.runCommands(stringQuery))
+}
+
+// The client's write is skipped because of what the first replay has written.
+func TestSkippedWriteBetweenTwoReplaysIsKept(t *testing.T) {
+	for _, test := range []struct{ first, second, later string }{
+		{"ZADD k 9 m 1 n", "ZREM k m", "ZADD k GT 5 m"},
+		{"ZADD k 9 m 1 n; ZREM k m", "ZADD k 1 m", "ZADD k XX 5 m"},
+		{"HSET k f a g a", "HDEL k f", "HSETNX k f b"},
+		{"SET k a;", "DEL k", "SETNX k b"},
+		{"RPUSH k a; PEXPIREAT k 9000", "PEXPIREAT k 5000", "PEXPIREAT k 7000 GT"},
+	} {
+		p := newTestPartition(t)
+		p.loseWrites(test.first+","+test.second, false)
+		page := p.pages["0e"]
+		p.pages["0e"] = &api.QuarantinePage{Writes: page.Writes[:1]}
+		require.Equal(t, "applied", p.replayItems(Options{}))
+		p.runScript(test.later)
+		p.pages["0e"] = page
+		require.Equal(t, "already_present undecidable", p.replayItems(Options{}), "%+v", test)
+		p.cluster.Close()
+	}
+}
+
+func TestLostDeleteIsListedAfterAFurtherWriteOfItsExpiredKey(t *testing.T) {
+	p := newTestPartition(t)
+	defer p.cluster.Close()
+	p.runScript("HSET k a x; PEXPIREAT k 2000")
+	p.loseWrites("DEL k", false)
+	p.runScript("HSET k later x")
+	p.env.CommittedTime = 3000
+	p.runScript("HDEL k other")
+	knownbug.ExpectSymptom(t, 5416, p.replayItems(Options{}) != "undecidable", "nothing lists the field that the kept expiry has removed")
 }

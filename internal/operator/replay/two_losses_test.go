@@ -124,3 +124,12 @@ func TestKeyThatExpiresBetweenTheReplaysOfTwoLossesIsListed(t *testing.T) {
 		p.cluster.Close()
 	}
 }
+
+func TestPopOfASecondLossTakesNoItemOfTheFirst(t *testing.T) {
+	p := newTestPartition(t)
+	defer p.cluster.Close()
+	p.runScript("RPUSH k a b")
+	p.loseWrites("RPUSH k lost", false)
+	p.loseWrites("RPOP k", false)
+	require.Equal(t, "applied undecidable => a b lost", p.replayItems(Options{})+" => "+p.runCommands("LRANGE k 0 -1"))
+}
