@@ -204,7 +204,8 @@ func (l *Leader) flush() {
 		l.commits.AdvanceCommits()
 	}
 	// Planning does not wait for the entries in flight, so fences and their answers overlap them.
-	if l.IsSettled() && !l.IsHalted() && l.GetDisputeAlarm() == "" && len(l.proposals.Next.Changes) < proposal.MaxChangeCount {
+	if l.IsSettled() && !l.IsHalted() && l.GetDisputeAlarm() == "" && !l.commits.IsWithholdingApproval() &&
+		len(l.proposals.Next.Changes) < proposal.MaxChangeCount {
 		if !l.IsBootstrapped() {
 			l.CreatePartitions()
 		}
@@ -252,7 +253,8 @@ func (l *Leader) newPlanner() *planner.Planner {
 		CanStoreEntries: l.nodes.CanStoreEntries, MayBePrimary: l.nodes.MayBePrimary,
 		LacksCopy: l.scheduler.LacksCopy, IsNewCopy: l.scheduler.IsNewCopy, ListUnheardHolders: l.marks.ListUnheardHolders,
 		MayMissMark: l.marks.MayMissMark, IsMarkReached: l.marks.IsReached, FindMarkFenceTime: l.marks.FindFenceTime,
-		MayRecover: l.mayRecover, IsRecoveringMany: l.partitions.IsRecoveringMany,
+		MayRecordDeletion: l.commits.MayRecordDeletion,
+		MayRecover:        l.mayRecover, IsRecoveringMany: l.partitions.IsRecoveringMany,
 		MayBeBackup: l.nodes.MayBeBackup, AwaitsAdmission: l.scheduler.AwaitsAdmission, IsDraining: l.nodes.IsDraining, FindRunFailure: l.nodes.FindRunFailure,
 		DescribeImpairment: l.nodes.DescribeVerdict,
 		MustKeepReserve:    l.nodes.MustKeepReserve,

@@ -107,6 +107,9 @@ func (p *Pipeline) ListUnconfirmedAlarms() []string {
 	if down := slices.DeleteFunc(slices.Clone(required), func(name string) bool { return p.GetLiveRun(name) != 0 }); len(down) > 0 {
 		lastResort = fmt.Sprintf(". Only if the disk of %s is lost for good, start an empty node under its name", strings.Join(down, " or "))
 	}
+	if p.IsWithholdingApproval() {
+		lastResort += ". Too few nodes have stored the last approval, so the running ones serve no read either"
+	}
 	for index, name := range required {
 		if failure := p.tracker.GetFailure(name); failure != "" {
 			required[index] = fmt.Sprintf("%s (%s)", name, failure)

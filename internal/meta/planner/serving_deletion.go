@@ -2,6 +2,7 @@ package planner
 
 import (
 	"slices"
+	"time"
 
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -18,11 +19,18 @@ const (
 // maxReportedKeySize bounds the keys that a retroactive deletion takes from the history.
 const maxReportedKeySize = 256 << 10
 
+// deletionRetryInterval is the period at which a deletion that the nodes could not confirm is planned again.
+const deletionRetryInterval = 500 * time.Millisecond
+
 // planDeletion stores the deletion of approved blocks that the primary asks for, and reports whether it did.
 func (p *Planner) planDeletion(record *model.Record, primary *model.Copy) bool {
 	request := p.FindRequest(wire.ChangeDeletion, primary)
 	if request == nil || request.Deletion.Sequence != record.GetNextDeletionSequence() ||
 		slices.ContainsFunc(request.Deletion.Blocks, func(block model.LostBlock) bool { return !record.IsAccepted(block) }) {
+		return false
+	}
+	if !p.MayRecordDeletion() {
+		p.setDeadline(p.Now + deletionRetryInterval)
 		return false
 	}
 	if paged := request.Deletion.Paged; paged != nil && record.CountStagedPages(paged.ID) < paged.PageCount {

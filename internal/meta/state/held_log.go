@@ -69,9 +69,13 @@ func (s *State) applyConfirmation(command *Command) {
 	}
 }
 
-// updateUnheldApproval follows applyConfirmation.
+// updateUnheldApproval follows applyConfirmation, and precedes the changes of command.
 func (s *State) updateUnheldApproval(command *Command) {
-	hasApproval := slices.ContainsFunc(command.Changes, func(change Change) bool { return change.Event != nil && change.Event.Kind == EventApproval })
+	hasApproval := slices.ContainsFunc(command.Changes, func(change Change) bool {
+		next := change.Record
+		return change.Event != nil && change.Event.Kind == EventApproval || len(next.Deletions) > 0 && int(next.Partition) < len(s.Partitions) &&
+			next.GetNextDeletionSequence() > s.Partitions[next.Partition].Record.GetNextDeletionSequence()
+	})
 	switch {
 	case hasApproval && s.Definition.HasVersion(model.HeldApprovalVersion):
 		s.UnheldApproval = s.Applied

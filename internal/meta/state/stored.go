@@ -144,7 +144,7 @@ type State struct {
 	TrustedTime *model.TrustedTime
 	// Disputes is sorted by name. It needs model.StoredDisputeVersion.
 	Disputes []Dispute
-	// UnheldApproval is the newest entry with an approval, unless it is known to be confirmed or held by more nodes than a proof may
+	// UnheldApproval is the newest entry with an approval or a deletion, unless it is known to be confirmed or held by more nodes than a proof may
 	// leave unheard. Otherwise it is zero. It needs model.HeldApprovalVersion.
 	UnheldApproval model.Revision
 }

@@ -2,6 +2,7 @@ package incident
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -63,6 +64,8 @@ func TestApprovalOfOneHolderIsNotServed(t *testing.T) {
 		for range 2 {
 			s.Run(2 * s.Config.Settings.IsolationTimeout)
 			s.requireRefusal(s.c, lost.Key)
+			require.Contains(s.t, s.getUnconfirmedCause(), "have stored the last approval")
+			require.NotRegexp(s.t, "no evidence", s.listAlarms())
 			s.ElectLeader()
 		}
 		if !isRebuilt {
@@ -75,6 +78,58 @@ func TestApprovalOfOneHolderIsNotServed(t *testing.T) {
 		s.requireProvenRebuild(s.c)
 		require.Zero(s.t, s.restoreService(s.c))
 		s.requireValues(lost)
+	})
+}
+
+// The first node to start would get no assignment, and so would serve none of its other partitions.
+func TestApprovalWithoutARunningNodeIsRefused(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 9, Configure: disableMarks}, func(s *scenario) {
+		write := s.writeKey()
+		s.killNodes(s.Nodes...)
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		_, err := s.Approve(0, s.diagnosePartition(0).Loss.Token)
+		require.ErrorContains(s.t, err, "too few nodes can store the approval")
+		s.startNodes(s.a)
+		s.waitForReader(s.a)
+		s.requireValues(write)
+	})
+}
+
+// The approval of a block is confirmed while a is its lone reader. a and b then open alone, and a proof tolerates both.
+func TestProvenRebuildUndoesNoDeletionOfABlock(t *testing.T) {
+	variants := map[string]bool{"holders fail before the deletion": false, "holders fail at its commit": true}
+	runVariants(t, sim.Options{Nodes: 7, Configure: keepEntriesInLog}, variants, func(s *scenario, failsAtCommit bool) {
+		require.NoError(s.t, s.SetSettings("confirmation_quorum=4", "mark_holders=0", "replace_after=1h", "replace_lone_after=1h"))
+		s.waitUntil("the quorum has risen", func() bool { return s.hasRaisedQuorum() && s.GetState().Roster.Former == nil })
+		writes, others := s.writeTable(60), s.listNodesExcept(s.a, s.b, s.c)
+		s.dropReplica(s.c)
+		s.stopNodes(s.b)
+		s.waitForReader(s.a)
+		file := s.getManifest().Files[0]
+		s.damageBlock(file, 0)
+		require.Equal(s.t, wire.StatusDamaged, s.Get(writes[0].Key).Response.Status)
+		s.Run(time.Second)
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		if failsAtCommit {
+			s.Filter = func(_, to sim.Address, message wire.Message) sim.Fate {
+				if _, isHold := message.(*wire.HoldRequest); isHold && len(s.GetRecord(0).Deletions) > 0 && to != s.a.Address() && to != s.b.Address() {
+					s.After(0, func() { s.cutPower(s.Nodes[to]) })
+					return sim.Drop
+				}
+				return sim.Deliver
+			}
+		} else {
+			s.cutPower(others...)
+		}
+		s.b.Start()
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		require.Equal(s.t, failsAtCommit, len(s.GetRecord(0).Deletions) > 0)
+		require.False(s.t, s.Request(s.a.ID, wire.OperationGet, writes[0].Key).IsOK())
+		s.Filter = nil
+		s.loseMetadata(s.a, s.b)
+		s.requireProvenRebuild(s.a, s.b)
+		s.restoreService()
+		s.requireValues(writes...)
 	})
 }
 

@@ -93,7 +93,7 @@
   text: '!p.mayOmitApproval(p.GetNodeName(session.GetNode())) &&'
   replacement: ''
   package: testing/incident
-  test: TestApprovalOfOneHolderIsNotServed
+  test: TestProvenRebuildUndoesNoDeletionOfABlock
 - name: held_approval_is_stored
   file: meta/commit/roster.go
   text: 'command.HeldApproval = new(p.State.UnheldApproval)'
@@ -118,3 +118,27 @@
   replacement: 'true || !isKnown || request.LastRun == 0 ||'
   package: testing/incident
   test: TestDiskWithOmittedRegistrationsStaysAWitness
+- name: deletion_needs_a_quorum
+  file: meta/planner/serving_deletion.go
+  text: '!p.MayRecordDeletion()'
+  replacement: 'false'
+  package: testing/incident
+  test: TestProvenRebuildUndoesNoDeletionOfABlock
+- name: unheld_deletion_is_not_assigned
+  file: meta/state/held_log.go
+  text: 'len(next.Deletions) > 0 &&'
+  replacement: 'false &&'
+  package: testing/incident
+  test: TestProvenRebuildUndoesNoDeletionOfABlock
+- name: approval_needs_a_running_node
+  file: meta/commit/approvals.go
+  text: 'if len(readers) == 0 {'
+  replacement: 'if false {'
+  package: testing/incident
+  test: TestApprovalWithoutARunningNodeIsRefused
+- name: withheld_approval_blames_no_node
+  file: meta/leader.go
+  text: ' && !l.commits.IsWithholdingApproval()'
+  replacement: ''
+  package: testing/incident
+  test: TestApprovalOfOneHolderIsNotServed

@@ -1,0 +1,13 @@
+# Row 5103: a proof undoes the deletion of an approved block
+
+**Found by** an independent test of the [fix of row 4305](row-4305-unheard-approval-is-undone.md); earlier builds have it too. The approval of a block was confirmed under a lone reader. Two copies then opened
+under unconfirmed entries, and 36 keys read as absent. A proof without those two nodes had the approval only, and the intact third copy served the keys again. Without the rebuild, `diagnose` said
+meanwhile that the keys answer `DAMAGED` and can be saved.
+
+**Cause.** The keys of a block become absent by a later entry than the approval, the deletion. Reads apply that at once, while the step that ends the pending state needs a write.
+
+**Fix.** The planner records no deletion while the running nodes are no confirmation quorum, so the keys do answer `DAMAGED`. If the holders fail at its commit, it is withheld like an approval.
+
+**Test.** `TestProvenRebuildUndoesNoDeletionOfABlock`.
+
+**Cost.** An approved block stays `DAMAGED` until a quorum runs.
