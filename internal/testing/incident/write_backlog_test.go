@@ -134,6 +134,21 @@ func TestReopeningOnASlowLinkWithABacklog(t *testing.T) {
 	})
 }
 
+// The burst needs 13 s on each link, and the primary's echoes queue behind it.
+func TestBurstOnSlowLinksArrivesGraduallyWithoutAFailover(t *testing.T) {
+	runScript(t, backlogOptions, func(s *scenario) {
+		const batchSize = 64
+		s.SetValueSize(16 << 10)
+		s.setLinkRates(80 << 10)
+		epochSum := s.sumEpochs()
+		for range batchSize {
+			s.Send(s.a.ID, wire.OperationSet, s.newKey(0))
+		}
+		s.requireNever(6*time.Second, "the record changed", func() bool { return s.sumEpochs() != epochSum })
+		require.Greater(s.t, s.b.GetReplica(0).GetLastDecree(), model.Decree(initialWriteCount+20), "entries that have arrived, of 30 that the link has carried")
+	})
+}
+
 func TestBackloggedLinkTakesTheSmallWriteOfAnIdlePartition(t *testing.T) {
 	options := backlogOptions
 	options.Partitions = 6

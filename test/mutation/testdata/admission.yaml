@@ -75,13 +75,13 @@
   text: 'return len(prepare.Entries) > 0'
   replacement: 'return false'
   package: testing/incident
-  test: TestLargeWritesDoNotStarveLaterOnesOnSlowLinks
+  test: TestBurstOnSlowLinksArrivesGraduallyWithoutAFailover
 - name: window_is_sent_in_small_prepares
   file: node/replica/primary.go
   text: 'min(size, maxPrepareSize)'
   replacement: 'size'
   package: testing/incident
-  test: TestLargeWritesDoNotStarveLaterOnesOnSlowLinks
+  test: TestBurstOnSlowLinksArrivesGraduallyWithoutAFailover
 - name: congestion_expires_after_its_last_refusal
   file: node/admission/controller.go
   text: 'limit.expiresAt, c.window.hasRefusal = now+congestionLifetime, true'
