@@ -19,7 +19,7 @@ The *trusted time* is that reading, continued without the later jumps of the wal
 
 The rank follows from that. A later confirmation wins, so a node that has missed one doesn't count. Otherwise the older origin wins, since it has measured more of the time with monotonic clocks.
 An origin at which the clocks disagreed is tentative: it ranks last, and ends when they agree on one of the two times that they showed then.
-Nodes get the trusted time with their leases. A member takes it from an entry that its own clock shows to be new.
+Nodes get the trusted time with their leases. A follower reads it from the leader each second.
 The metadata stores the trusted time and the jump with any entry, each second during a dispute, and at least once a minute.
 
 The 5 minutes, the closing of gaps, the age limit of witnesses and the half of a stored jump are gone. The 15 h remain only as the most by which an accepted write may expire late.

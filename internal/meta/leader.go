@@ -174,6 +174,7 @@ func (l *Leader) handleRecordChanged(record *model.Record) {
 
 func (l *Leader) tick() {
 	l.ReadClock()
+	l.AcceptTrustedTime(l.clock.GetTrustedTime(), l.Now())
 	l.nodes.ExpireSessions()
 	l.nodes.UpdateImpairments(l.partitions.IsRecoveringMany(), l.scheduler.GetThroughput)
 	l.scheduler.UpdateDemand()

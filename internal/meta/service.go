@@ -90,9 +90,6 @@ func (s *Service) ApplyCommand(revision model.Revision, command *metastate.Comma
 	} else {
 		s.member.State.Apply(revision, command)
 	}
-	if command.TrustedTime != nil {
-		s.ApplyTrustedTime(command)
-	}
 	if command.Definition != nil || command.Rebuild != nil {
 		if err := s.member.LoadDefinition(); err != nil {
 			return err

@@ -9,17 +9,30 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 )
 
-const memberClockInterval = 200 * time.Millisecond
+const (
+	memberClockInterval = 200 * time.Millisecond
+	// trustedTimeInterval is the period at which a follower reads the leader's trusted time.
+	trustedTimeInterval = time.Second
+)
 
 // pollMemberClock gives the leader readings of the named member's wall clock while it needs them, until ctx ends.
+// A follower reads the trusted time of that member while it leads.
 func (s *metaServer) pollMemberClock(ctx context.Context, name string) {
+	var nextReadAt time.Duration
 	for sleep.ForDuration(ctx, memberClockInterval) == nil {
-		var isNeeded bool
+		var isNeeded, hasTrustedTime bool
 		s.loop.run(func() {
 			leader := s.service.GetLeader()
 			isNeeded = leader != nil && (leader.NeedsMemberClocks() || leader.NeedsMemberWitness(name))
+			hasTrustedTime = s.service.GetState().Definition.HasVersion(model.ClockJumpVersion)
 		})
 		if !isNeeded {
+			if hasTrustedTime && name != s.name && name == s.member.GetLeader() && clock.Now() >= nextReadAt {
+				if _, trusted, requestedAt, err := s.readMemberClock(ctx, name); err == nil {
+					s.service.AcceptTrustedTime(trusted, s.Now()-(clock.Now()-requestedAt))
+				}
+				nextReadAt = clock.Now() + trustedTimeInterval
+			}
 			continue
 		}
 		wallTime, trusted, requestedAt, err := s.readMemberClock(ctx, name)

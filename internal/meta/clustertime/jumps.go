@@ -94,6 +94,14 @@ func (k *Keeper) getLaterTime() model.ClusterTime {
 	return k.clock.getTimeAt(k.clock.offset-min(k.trusted.getJump(), 0), k.Now())
 }
 
+// GetTrustedTime returns the present trusted time, or nil if no other process may have it yet.
+func (k *Keeper) GetTrustedTime() *model.TrustedTime {
+	if !k.trusted.isStarted || !k.GetDefinition().HasVersion(model.ClockJumpVersion) {
+		return nil
+	}
+	return k.trusted.getTrustedTime(k.Now())
+}
+
 // addTrustedTime completes an assignment for node that has a current time.
 func (k *Keeper) addTrustedTime(assignment *wire.TimeAssignment, node model.NodeID) {
 	earlier, later := k.getEarlierTime(), k.getLaterTime()
@@ -102,7 +110,7 @@ func (k *Keeper) addTrustedTime(assignment *wire.TimeAssignment, node model.Node
 		assignment.Disputed = assignment.Current - earlier
 		assignment.RefusesTimeToLive = toDuration(later-earlier) > maxExpiryDelay || k.lacksUpperBound()
 		if k.isWitnessHeard[node] {
-			assignment.Trusted = k.trusted.getTrustedTime(k.Now())
+			assignment.Trusted = k.GetTrustedTime()
 		}
 	}
 }

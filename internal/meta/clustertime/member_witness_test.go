@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
-	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
@@ -20,30 +19,15 @@ type manualClockDriver struct {
 func (d *manualClockDriver) Now() time.Duration { return d.now }
 func (d *manualClockDriver) GetWallTime() int64 { return int64(d.now + d.wallOffset) }
 
-func TestMemberContinuesOnlyANewTrustedTime(t *testing.T) {
-	const wallOffset = 100 * time.Hour
-	for name, test := range map[string]struct {
-		uptime    time.Duration
-		ages      []time.Duration
-		isWitness bool
-	}{
-		"new":                                   {time.Minute, []time.Duration{0}, true},
-		"old":                                   {time.Minute, []time.Duration{10 * time.Second}, false},
-		"a clock that stood still in an outage": {maxCommandAge / 2, []time.Duration{maxCommandAge}, false},
-		"a clock that was set back":             {time.Minute, []time.Duration{0, -time.Minute}, false},
-		"a delayed entry after a new one":       {time.Minute, []time.Duration{0, 10 * time.Second}, true},
-	} {
-		driver := &manualClockDriver{wallOffset: wallOffset}
-		witness := NewMemberWitness(driver)
-		driver.now = test.uptime
-		for _, age := range test.ages {
-			witness.ApplyTrustedTime(&metastate.Command{TrustedTime: &model.TrustedTime{Time: toClusterTime(wallOffset + test.uptime - age)}})
-		}
-		driver.now, driver.wallOffset = driver.now+time.Hour, 2*wallOffset
-		var expected *model.TrustedTime
-		if test.isWitness {
-			expected = &model.TrustedTime{Time: toClusterTime(wallOffset + driver.now)}
-		}
-		require.Equal(t, expected, witness.ContinueTrustedTime(), name)
-	}
+func TestMemberContinuesARecentTrustedTimeWhateverItsWallClock(t *testing.T) {
+	driver := &manualClockDriver{now: time.Minute}
+	witness := NewMemberWitness(driver)
+	trusted := model.TrustedTime{Time: toClusterTime(100 * time.Hour), Origin: 1}
+	witness.AcceptTrustedTime(&trusted, driver.now-2*maxReadingDelay)
+	require.Nil(t, witness.ContinueTrustedTime())
+
+	witness.AcceptTrustedTime(&trusted, driver.now)
+	witness.AcceptTrustedTime(&model.TrustedTime{Time: 2 * trusted.Time, Origin: 2}, driver.now)
+	driver.now, driver.wallOffset = driver.now+time.Hour, 200*time.Hour
+	require.Equal(t, &model.TrustedTime{Time: toClusterTime(101 * time.Hour), Origin: 1}, witness.ContinueTrustedTime())
 }

@@ -160,12 +160,12 @@
   replacement: '_ = trusted'
   package: testing/incident
   test: TestFollowerThatKeptRunningIsAWitness
-- name: replayed_entry_makes_no_witness
+- name: member_keeps_the_older_origin
   file: meta/clustertime/member_witness.go
-  text: ' && now-m.startedAt > 2*maxCommandAge'
+  text: ' || m.witness.Outranks(trusted)'
   replacement: ''
   package: meta/clustertime
-  test: TestMemberContinuesOnlyANewTrustedTime
+  test: TestMemberContinuesARecentTrustedTimeWhateverItsWallClock
 - name: slew_during_a_jump_is_no_drift
   file: meta/clustertime/trusted_clock.go
   text: '!hasJumped || drift == distance'
@@ -184,3 +184,9 @@
   replacement: ''
   package: network/router
   test: TestRefusalForADisputedTimeIsNotRetried
+- name: follower_reads_the_trusted_time
+  file: server/meta_clocks.go
+  text: 'if hasTrustedTime &&'
+  replacement: 'if false && hasTrustedTime &&'
+  package: server
+  test: TestFollowerLearnsTheTrustedTimeOfTheLeader
