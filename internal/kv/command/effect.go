@@ -91,12 +91,16 @@ func hasCondition(spec *Spec, arguments [][]byte) bool {
 	return err != nil || options != nil && options.Condition != 0
 }
 
-// HashCumulativeReply returns the hash of a reply that shows what a write has read or added to. It is 0 for an assignment or an expiry.
+// HashCumulativeReply returns the hash of a command and of a reply that shows what a write has read or added to. It is 0 for an assignment or an expiry.
 func HashCumulativeReply(words [][]byte, reply []byte) uint64 {
 	if changes := SplitChanges(words); len(changes) == 0 || changes[0].Effect == EffectAssignment || changes[0].Effect == EffectExpiry {
 		return 0
 	}
-	return xxh3.Hash(reply)
+	hash := xxh3.Hash(reply)
+	for _, word := range words { // The sum of the hashes must differ if two commands exchange their replies.
+		hash = xxh3.HashSeed(word, hash)
+	}
+	return hash
 }
 
 // HasError reports whether one of replies is an error.

@@ -64,6 +64,7 @@ func TestOnlyAnAssignmentSupersedesALostWrite(t *testing.T) {
 		"range of an erased key":     {"", "SETRANGE k 2 x", "", "STRLEN k;", "undecidable => 0", "applied => 3"},
 		"range of a new key":         {"DEL k", "SETRANGE k 0 ab; SETRANGE k 2 x", "", "", "applied => abx -1", ""},
 		"passed before its removal":  {"SET k old", "SET k new PXAT 2000; PERSIST k", "", "", "undecidable => old -1", "applied => new -1"},
+		"exchanged replies":          {"SET k old PXAT 2000", "SET k refused NX; SET k new IFEQ old", "", "", "undecidable => -2", "applied => new -1"},
 		"skipped higher score":       {"ZADD k 9 m 1 n", "ZREM k m", "ZADD k GT 5 m", "ZSCORE k m", "undecidable => 9", ""},
 		"skipped absent member":      {"ZADD k 1 n", "ZADD k 1 m", "ZADD k XX 5 m, ZINCRBY k 1 m", "ZSCORE k m", "undecidable => 1", ""},
 		"skipped update":             {"ZADD k 1 n", "ZADD k 1 m", "ZADD k XX 5 m", "ZCARD k", "undecidable => 1", ""},
