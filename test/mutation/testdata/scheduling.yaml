@@ -43,10 +43,16 @@
   test: TestIncident53FormerCopyStaysUntilTheMembersHaveVerified
 - name: target_keeps_room_for_live_writes
   file: meta/rereplication/targets.go
-  text: 'computeSpareBytes(n.FreeBytes-n.IncomingBytes, n.StoredBytes-n.ReclaimableBytes, max(n.largestSize, size))'
-  replacement: 'n.FreeBytes-n.IncomingBytes-n.StoredBytes/refillGrowthDivisor'
+  text: 'return size <= computeSpareBytes('
+  replacement: 'return size <= n.FreeBytes-n.IncomingBytes-n.StoredBytes/refillGrowthDivisor || size <= computeSpareBytes('
   package: testing/incident
   test: TestIncident68RebuildLeavesTheSpaceThatLiveWritesNeed
+- name: target_keeps_more_than_its_reserve
+  file: meta/rereplication/targets.go
+  text: 'computeSpareBytes(n.FreeBytes-n.IncomingBytes, n.StoredBytes-n.ReclaimableBytes, max(n.largestSize, size))'
+  replacement: 'n.FreeBytes-n.IncomingBytes-n.StoredBytes/refillGrowthDivisor'
+  package: meta/rereplication
+  test: TestDenseTargetKeepsMoreThanItsReserve
 - name: dense_target_keeps_its_reserve
   file: meta/rereplication/spare_space.go
   text: 'minHeadroomDivisor = 6'
