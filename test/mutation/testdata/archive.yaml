@@ -72,8 +72,8 @@
   test: TestErrorsOmitCredentials
 - name: restore_checks_fenced_copies
   file: meta/restore/archive.go
-  text: 'if getLastDecree(&evidence) > a.getRestoredPosition(evidence.Partition).Decree {'
-  replacement: 'if ballotLead == 0 && getLastDecree(&evidence) > 0 {'
+  text: 'case getLastDecree(&evidence) <= a.getRestoredPosition(evidence.Partition).Decree:'
+  replacement: 'case ballotLead > 0 || getLastDecree(&evidence) == 0:'
   package: testing/incident
   test: TestRestoreRefusesAClusterWithAWrite
 - name: restore_keeps_the_cluster_time
