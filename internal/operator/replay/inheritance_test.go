@@ -261,11 +261,12 @@ func TestReplayWithoutAReviewLeavesTheStateOfAHistoryWithoutALoss(t *testing.T) 
 			before, previous := p.runCommands(selected.query), p.lastDecree
 			p.runCommands(text)
 			isAbsent := before == "-2" && p.lastDecree == previous
-			// The client has set an expiry only because the key's delete is lost.
-			isExpiryUnknown = isExpiryUnknown || reference.runCommands("EXISTS k") == "0" && (strings.HasPrefix(text, "PEXPIREAT") || strings.HasPrefix(text, "GETEX"))
 			if p.runCommands(selected.query) != before {
 				text = conditionPattern.ReplaceAllString(text, "")
 			}
+			setsExpiry := (strings.HasPrefix(text, "PEXPIREAT") || strings.HasPrefix(text, "GETEX")) && !isAbsent && !conditionPattern.MatchString(text)
+			// The client has set an expiry only because the key's delete is lost.
+			isExpiryUnknown = isExpiryUnknown || setsExpiry && reference.runCommands("EXISTS k") == "0"
 			if !isAbsent {
 				reference.runCommands(text)
 			}

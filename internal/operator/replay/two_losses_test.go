@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
@@ -132,4 +133,14 @@ func TestPopOfASecondLossTakesNoItemOfTheFirst(t *testing.T) {
 	p.loseWrites("RPUSH k lost", false)
 	p.loseWrites("RPOP k", false)
 	require.Equal(t, "applied undecidable => a b lost", p.replayItems(Options{})+" => "+p.runCommands("LRANGE k 0 -1"))
+}
+
+func TestWriteOfASecondLossThatWasSkippedBecauseOfTheFirst(t *testing.T) {
+	p := newTestPartition(t)
+	defer p.cluster.Close()
+	p.runScript("RPUSH k a")
+	p.loseWrites("PEXPIREAT k 6000", false)
+	p.loseWrites("PEXPIREAT k 8000 GT", false)
+	isListed := strings.Contains(p.replayItems(Options{}), string(OutcomeUndecidable))
+	knownbug.ExpectSymptom(t, 5418, !isListed && p.runCommands("PEXPIRETIME k") != "8000", "the key keeps the earlier expiry without a review")
 }
