@@ -51,7 +51,8 @@ func (c *Cluster) mayHaveBeenApplied(entry observedEntry) bool {
 			continue // No write outcome has depended on it.
 		}
 		if entry.ballot < stored.fence && entry.decree > stored.point {
-			return stored.loss != nil && entry.decree <= stored.loss.Last
+			// The report of a forced rebuild also covers the decrees above its range, as those that followed an earlier one.
+			return stored.loss != nil && (entry.decree <= stored.loss.Last || stored.report.IsUnlisted(entry.ballot, entry.decree))
 		}
 	}
 	return true
