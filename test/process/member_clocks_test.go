@@ -27,6 +27,11 @@ func TestMemberClocksExpireKeysAfterAnOutage(t *testing.T) {
 			require.NoError(t, c.Stop("n0", "n1", "n2"))
 			require.NoError(t, c.ShiftClock(2*time.Hour, "m1", "m2", "n1"))
 			require.NoError(t, c.Start(append([]string{"m0", "m1", "m2"}, nodes...)...))
+			if len(nodes) == 1 { // m1 and m2 may as well be ahead, so only a second rack decides.
+				require.True(t, executeUntilAnswered(c.newContext(), store, client.Request{Operation: client.OperationGet, Key: []byte("live")}).Found)
+				require.ErrorIs(t, store.Execute(c.newContext(), client.Request{Operation: client.OperationGet, Key: []byte("expired")}).Err, client.ErrTryAgain)
+				require.NoError(t, c.Start("n1"))
+			}
 			for _, key := range []string{"expired", "live"} {
 				result := executeUntilAnswered(c.newContext(), store, client.Request{Operation: client.OperationGet, Key: []byte(key)})
 				require.NoError(t, result.Err, key)

@@ -54,6 +54,8 @@ type Keeper struct {
 	// memberReadings is indexed by name. needsMemberClocks is set while the racks' votes are not decisive.
 	memberReadings    map[string]memberReading
 	needsMemberClocks bool
+	// outvoted has the vote of the only rack while those of the members replace it.
+	outvoted []Offset
 	// latest is the upper median of the last votes, or that of the members' clocks if it is later. The leader's own clock joins a single vote.
 	latest Offset
 	// awaited is the lowest expiry that one of waiting needs the committed time to pass, or 0.

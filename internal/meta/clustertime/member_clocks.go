@@ -60,6 +60,7 @@ func (k *Keeper) listMemberClocks(maxDelay time.Duration) []Offset {
 func (k *Keeper) addMemberVotes(rackVotes []Offset, isOnlyRack bool) []Offset {
 	switch members := k.listMemberClocks(maxReadingDelay); {
 	case isOnlyRack && len(members) >= 2:
+		k.outvoted = rackVotes
 		return members // If they agree, they outvote the rack. If not, the rack may share the wrong clock.
 	case len(rackVotes) >= 2 && len(members) > 0:
 		if lower, _ := GetMedians(members); isSharedByTwo(members, lower) {

@@ -109,10 +109,14 @@ func (k *Keeper) newOrigin(wall Offset, votes []Offset) *timeline {
 	return origin
 }
 
-// findDissentingClock returns the members' time if it differs from wall. If no two clocks agree, it returns the earliest that is not slow.
+// findDissentingClock returns the members' time if it differs from wall, or that of the only rack if it is earlier and not slow.
+// If no two clocks agree, it returns the earliest that is not slow.
 func (k *Keeper) findDissentingClock(wall Offset, votes []Offset, isSlow func(Offset) bool) (other Offset, isFound bool) {
 	if lead, _ := k.measureLeadOverMembers(wall); lead != 0 {
 		return wall - lead, true
+	}
+	if k.isOnlyRackBehind(wall) && !isSlow(k.outvoted[0]) {
+		return k.outvoted[0], true
 	}
 	if k.isMedianShared {
 		return 0, false
@@ -121,6 +125,11 @@ func (k *Keeper) findDissentingClock(wall Offset, votes []Offset, isSlow func(Of
 		return slices.Min(plausible), true
 	}
 	return 0, false
+}
+
+// isOnlyRackBehind reports whether wall is the members' time, and ahead of the only rack's.
+func (k *Keeper) isOnlyRackBehind(wall Offset) bool {
+	return len(k.outvoted) > 0 && k.outvoted[0] < wall-maxFollowedStep
 }
 
 // measureLeadOverMembers returns how far wall is ahead of the median of the members' clocks, or 0 if that is no jump.
@@ -149,7 +158,7 @@ func (k *Keeper) reviewOrigin(wall Offset) {
 		return
 	}
 	lead, areMembersKnown := k.measureLeadOverMembers(wall)
-	isUndisputed := !k.hasMembersOnTwoMachines() || areMembersKnown && lead == 0
+	isUndisputed := !k.hasMembersOnTwoMachines() || areMembersKnown && lead == 0 && !k.isOnlyRackBehind(wall)
 	if jump := trusted.getJump(); jump == 0 || isUndisputed && (jump-trusted.TentativeJump).Abs() <= maxFollowedStep {
 		trusted.moveTo(wall)
 		trusted.Origin, trusted.IsTentative, trusted.TentativeJump = k.GetBallotBase(), false, 0

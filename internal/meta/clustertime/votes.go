@@ -31,6 +31,7 @@ func (k *Keeper) listClockVotes(own Offset) (votes []Offset) {
 		}
 	}
 	votes = ListVotes(slices.Collect(maps.Values(groups)))
+	k.outvoted = nil
 	k.needsMemberClocks = !IsDecisive(votes) && k.hasMembersOnTwoMachines()
 	if isOnlyRack := len(votes) == 1 && len(liveGroups) == 1; k.needsMemberClocks {
 		votes = k.addMemberVotes(votes, isOnlyRack)

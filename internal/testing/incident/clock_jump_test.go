@@ -185,7 +185,7 @@ func TestOrdinaryStepsOfTheClocksNeedNoOperator(t *testing.T) {
 		s.restartAfterAnOutage(time.Minute, -step)
 		s.jumpAllClocks(step)
 		require.False(s.t, s.HasClockJump())
-		s.Run(150 * time.Second)
+		s.Run(240 * time.Second) // The drift of a simulated clock takes up to 0.9% of the 2% by which the trusted time follows.
 		s.jumpAllClocks(step)
 		s.replaceMetadataLeader()
 		require.False(s.t, s.HasClockJump())

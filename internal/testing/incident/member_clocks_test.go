@@ -116,3 +116,21 @@ func TestSilentMemberDoesNotVoteWithItsFormerClock(t *testing.T) {
 		s.requireValues(live)
 	})
 }
+
+func TestMembersThatAreAheadOfTheOnlyRackExpireNoKey(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.configureMembers("member0:1")
+		write := s.writeExpiringKey(time.Hour)
+		s.killNodes(s.a, s.b)
+		s.waitForReader(s.c)
+		s.SetFollowerClocks(sim.FollowerClock{Error: year}, sim.FollowerClock{Error: year})
+		s.restartCluster(s.c)
+		s.waitForReader(s.c)
+		s.Run(2 * observationPeriod)
+		require.Equal(s.t, wire.StatusTryAgain, s.Request(s.c.ID, wire.OperationGet, write.Key).Response.Status)
+		s.startNodes(s.a, s.b)
+		s.Run(2 * observationPeriod)
+		require.False(s.t, s.HasClockJump())
+		s.requireValues(write)
+	})
+}

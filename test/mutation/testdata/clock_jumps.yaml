@@ -190,3 +190,9 @@
   replacement: 'if false && hasTrustedTime &&'
   package: server
   test: TestFollowerLearnsTheTrustedTimeOfTheLeader
+- name: only_rack_disputes_members_that_are_ahead
+  file: meta/clustertime/origins.go
+  text: 'len(k.outvoted) > 0 &&'
+  replacement: 'false &&'
+  package: testing/incident
+  test: TestMembersThatAreAheadOfTheOnlyRackExpireNoKey
