@@ -2,6 +2,7 @@ package incident
 
 import (
 	"cmp"
+	"fmt"
 	"testing"
 	"time"
 
@@ -151,8 +152,16 @@ func TestRaisedEpochReusesNoGrant(t *testing.T) {
 }
 
 // c has stored a run that no service has registered, and its next run is fenced.
+// Before model.IntactForeignDiskVersion, only the identity file can keep the registered run.
 func TestFenceBeforeARegistrationKeepsTheGeneration(t *testing.T) {
-	runScript(t, sim.Options{Nodes: 4}, func(s *scenario) {
+	t.Parallel()
+	for _, version := range []model.ClusterVersion{model.LineageVersion, model.MaxClusterVersion} {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { runFenceBeforeARegistration(t, version) })
+	}
+}
+
+func runFenceBeforeARegistration(t *testing.T, version model.ClusterVersion) {
+	runScript(t, sim.Options{Nodes: 4, Version: version}, func(s *scenario) {
 		generation := s.getGeneration(s.c)
 		s.DeposeLeader(0)
 		for range 2 {
