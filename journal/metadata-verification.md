@@ -119,7 +119,7 @@ omitted. Row 98 has `TestAnyHolderOfALostEntryHaltsRestoredMembers`, 220 `TestCo
 | `RebuildFindsNoSecondBranchInAMemberThatLacksItsNewRecord` | `TestProofSurvivesOneLyingHolder` |
 | `UnheardNodeThatKeepsRunningIsHeardInTheNextRebuild` | `TestUnheardNodeThatKeepsRunningIsAWitnessOfLaterWriteSets` |
 | `ApprovalOfALeaderWithAFastClockCoversNoLaterWrite`, `SlowClockHidesTheWritesThatFollowAnApproval` | `TestWritesUnderReplacedMembersMatchTheReportWhateverTheClocksRead` |
-| `HeardDiskReportsTheWritesThatFollowAnApproval`, `HeardRunReportsTheWritesThatFollowAnApproval` | `TestHeardNodesHaltTheReplacedMembers` |
+| `HeardDiskReportsTheWritesThatFollowAnApproval`, `HeardRunReportsTheWritesThatFollowAnApproval` | `TestHeardNodesDisputeTheReplacedMembers` |
 | `UnloggedCommitAfterAnApprovalIsReported`, `SecondRebuildReportsTheWritesThatFollowAnApproval`, `ReturnedDiskReportsTheWritesThatFollowAnApproval`, `ReturnedApprovalCoversNoLaterWriteOfTheHeardDisks`, `SecondRebuildPrefersLaterWritesToAnApprovalWithoutWrites` | `TestBranchOfReplacedMembersHidesNoLoss` |
 | `RebuildKeepsTheBranchThatHasPrunedTheCommonSeal` | `TestRebuildKeepsTheWritesOfReplacedMembersBeforeAnApproval` |
 | `Incident59LoneReaderFollowsItsRelocation`, `Incident59RelocationWaitsForAQuorumOfNodes`, `Incident59LowerQuorumNeedsTheFormerOne`, `Incident59EmptyPartitionThatMovesWithoutAnApprovalIsARelocation` | None: confirmation replaces relocations. `confirmation_test.go` and the monitor cover it |

@@ -53,7 +53,7 @@ func TestNodeKeepsTheWholeLineageThroughReclamationsOfItsLog(t *testing.T) {
 	})
 }
 
-func TestSyncedServiceEpochSurvivesAPowerCutAndHaltsTheLowerService(t *testing.T) {
+func TestSyncedServiceEpochSurvivesAPowerCutAndDisputesTheLowerService(t *testing.T) {
 	variants := map[string]bool{"registered": false, "before the registration of an earlier run is complete": true}
 	runVariants(t, sim.Options{}, variants, func(s *scenario, isRestarted bool) {
 		if s.DeposeLeader(0); isRestarted {

@@ -42,7 +42,7 @@ func TestRebuildAfterARandomRestoreServesOrReportsEveryWrite(t *testing.T) {
 	options := sim.Options{Nodes: 5, Configure: func(settings *config.Settings) {
 		settings.ReplaceLoneAfter, settings.ReplaceAfter = time.Second, 4*time.Second
 	}}
-	const unconfirmedForkSeed = 157 // Each branch has one running node.
+	const unconfirmedForkSeed = 157 // Each branch has one running node. A race decides whether it shows row 2601, so no run requires that.
 	for seed := range 8**seedCount + 1 {
 		if options.Seed = seed; seed == 8**seedCount {
 			options.Seed = unconfirmedForkSeed

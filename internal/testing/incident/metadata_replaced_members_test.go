@@ -53,7 +53,7 @@ func TestBranchOfReplacedMembersHidesNoLoss(t *testing.T) {
 }
 
 // a and b fail after the rebuild has heard them, and before they get an assignment of it.
-func TestHeardNodesHaltTheReplacedMembers(t *testing.T) {
+func TestHeardNodesDisputeTheReplacedMembers(t *testing.T) {
 	runVariants(t, sim.Options{Nodes: 5}, map[string]int{"proven": 0, "forced": 1}, func(s *scenario, goneCount int) {
 		s.Run(time.Second)
 		s.DeposeLeader(0)

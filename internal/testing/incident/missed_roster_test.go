@@ -139,8 +139,8 @@ func TestProofOmitsNoArchivedRebuildOfDecommissionedNodes(t *testing.T) {
 		} else {
 			s.requireProvenRebuild()
 		}
-		if approvalCount := s.restoreService(absent...); !isRebuilt {
-			require.Zero(s.t, approvalCount)
+		require.Equal(s.t, isRebuilt, s.restoreService(absent...) > 0)
+		if !s.isLossApproved(write) {
 			s.requireValues(write)
 		}
 	})

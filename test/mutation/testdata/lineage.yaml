@@ -51,13 +51,13 @@
   text: 'ServiceEpoch: stored.ServiceEpoch,'
   replacement: ''
   package: testing/incident
-  test: TestSyncedServiceEpochSurvivesAPowerCutAndHaltsTheLowerService
-- name: lineage_higher_epoch_halts
+  test: TestSyncedServiceEpochSurvivesAPowerCutAndDisputesTheLowerService
+- name: lineage_higher_epoch_disputes
   file: meta/registration/disk_check.go
   text: 'accepted := disk.Epoch'
   replacement: 'accepted := model.ServiceEpoch{}'
   package: testing/incident
-  test: TestSyncedServiceEpochSurvivesAPowerCutAndHaltsTheLowerService
+  test: TestSyncedServiceEpochSurvivesAPowerCutAndDisputesTheLowerService
 - name: lineage_lower_epoch_assigns_nothing
   file: node/heartbeat.go
   text: 'n.isEpochRefused(assignment.Revision.Epoch)'
