@@ -48,7 +48,7 @@ A wrong origin stays the trusted time until a confirmation. Clocks that return t
 
 **Tests.** `TestRandomClockFaultsExpireNoKeyEarlyAndNeedNoNeedlessOperator` draws errors of any subset of the clocks, elections, cuts, restarts of all or of all but one process, and confirmations.
 Its oracle is the true time. On the earlier code 28 of 60 histories failed: by row 4105, by keys that were written after one or two slow starts, and by a condition that needed no operator.
-On this code 360 of 360 passed. `clock_jump_limits_test.go` has a script for each rule. The random schedules now correct the clocks at the end, and confirm them only if no node has run since before they were wrong.
+On this code 360 of 360 passed. `clock_jump_limits_test.go` has a script for each rule. The random schedules now correct the clocks at the end, and confirm them only if no running node has had the true time as its trusted one.
 
 **Also checked.** An idempotency record expires by the committed time, so no jump removes one early. One that is written while relative expiries are refused never expires, which costs only its space.
 

@@ -189,6 +189,15 @@ func TestMemberThatKeptRunningIsAWitness(t *testing.T) {
 	})
 }
 
+func TestConfirmationOfClocksThatAreAnHourFromTheOperatorsIsRefused(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.writeExpiringKey(time.Hour)
+		s.jumpAllClocks(year)
+		_, err := s.ConfirmClockJump(year - time.Hour)
+		require.ErrorContains(s.t, err, "nothing was changed")
+	})
+}
+
 func TestConfirmationOfASmallWrongJumpIsRefused(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		s.writeExpiringKey(time.Hour)

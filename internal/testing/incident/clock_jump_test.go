@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -107,6 +108,7 @@ func TestJumpThatIsCorrectedDuringAnOutageEndsByAConfirmation(t *testing.T) {
 		s.jumpAllClocks(year)
 		s.restartWithShiftedClocks(2*time.Hour - year)
 		s.Run(observationPeriod)
+		knownbug.ExpectSymptom(s.t, 4107, s.HasClockJump(), "the condition lasts although every clock is right")
 		s.requireRefusedRead(expired)
 		s.confirmClockJump(2 * time.Hour)
 		s.requireAbsent(expired)

@@ -9,7 +9,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
-	"github.com/pinecrest-freight/salvor/internal/tools/history"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -63,7 +62,7 @@ type nodeRun struct {
 	peerRuns map[model.NodeID]model.RunID
 	// reportedRevision is the revision in the run's last heartbeat.
 	reportedRevision model.Revision
-	// isTimeWitness is set if the run has had a trusted time while at most one wall clock had been wrong.
+	// isTimeWitness is set if the run has had the true time as its trusted one.
 	isTimeWitness bool
 	// confirmedCommits holds, by partition, the committed point before the run applied its last unconfirmed record.
 	confirmedCommits map[model.PartitionID]model.Decree
@@ -299,7 +298,7 @@ func (r *nodeRun) SendMeta(message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Heartbeat:
 		r.reportedRevision = message.Applied
-		r.isTimeWitness = r.isTimeWitness || message.Time.Trusted != nil && r.cluster.wallClocks.worst != history.ManyClocksWrong
+		r.isTimeWitness = r.isTimeWitness || r.cluster.isTrueTime(message.Time.Trusted)
 	case *wire.TaskReply:
 		if dump := message.Dump; dump != nil {
 			r.cluster.tracef("%v dumps generation %d, run %d of %d, revision %v; run %d is registered",

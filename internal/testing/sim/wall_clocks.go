@@ -6,6 +6,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/tools/history"
 )
 
@@ -65,6 +66,12 @@ func (c *Cluster) synchronizeWallClocks() {
 
 // GetTrueWallTime returns what a correct wall clock shows, in Unix nanoseconds.
 func (c *Cluster) GetTrueWallTime() int64 { return wallClockOrigin + int64(c.now) }
+
+// isTrueTime reports whether trusted, which may be nil, is right and contradicts no stored time.
+func (c *Cluster) isTrueTime(trusted *model.TrustedTime) bool {
+	return trusted != nil && !trusted.HasFloor &&
+		(time.Duration(trusted.Time)*time.Millisecond-time.Duration(c.GetTrueWallTime())).Abs() <= model.MaxFollowedStep
+}
 
 // HasClockJump reports whether the leader's status has api.ConditionClockJumped.
 func (c *Cluster) HasClockJump() bool {

@@ -196,3 +196,9 @@
   replacement: 'false &&'
   package: testing/incident
   test: TestMembersThatAreAheadOfTheOnlyRackExpireNoKey
+- name: confirmation_needs_clocks_within_a_minute
+  file: meta/clustertime/jumps.go
+  text: 'clockError.Abs() > maxClockError || '
+  replacement: ''
+  package: testing/incident
+  test: TestConfirmationOfClocksThatAreAnHourFromTheOperatorsIsRefused
