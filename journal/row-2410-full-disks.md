@@ -70,7 +70,10 @@ On real processes, one of four nodes had a tmpfs with 150 MB free, and another w
 | 76fac1a5 | 0 | 12,200 of 45,950 deletes were refused | Refused in two of four partitions |
 | This fix | 27 MB | All 42,900 succeeded | Accepted |
 
-**Tests.** `TestOneFullDiskInAWriteSetOfTwoStillAcceptsDeletes`, `TestWriteSetOfThreeLeavesTheReserveToAWriteSetOfTwo` and `TestExpireWaitsForTheSpaceOfABackup`.
+An independent test of this fix found a regression. The full member was no longer dropped, so the partition waited `replace_after` for a new copy, and refused values for 10 minutes although other nodes had space.
+Its third copy is now due after `replace_lone_after`.
+
+**Tests.** `TestOneFullDiskInAWriteSetOfTwoStillAcceptsDeletes`, `TestWriteSetOfTwoWithAFullDiskGetsAThirdCopyAtOnce`, `TestWriteSetOfThreeLeavesTheReserveToAWriteSetOfTwo` and `TestExpireWaitsForTheSpaceOfABackup`.
 
 **Cost.** Two fields of cluster version 5. While a peer is down, a nearly full node leaves its healthy write sets earlier. A disk that has lost its reserve before the peer stops has none to keep.
 After its own restart the node may catch up on other partitions before the leader knows its state; in one run that took 8 of its 16 MB, and deletes still worked.

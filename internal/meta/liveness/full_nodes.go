@@ -57,14 +57,21 @@ func (t *Tracker) IsFullForWriteSetOfTwo(node model.NodeID) bool {
 	})
 }
 
+// LacksThirdDisk reports whether record refuses values for one of ListLoneFullNodes, and would accept them with a third member.
+func (t *Tracker) LacksThirdDisk(record *model.Record) bool {
+	return !record.Sealed && record.NeedsAllMembers() &&
+		slices.ContainsFunc(record.WriteSet, func(member model.Member) bool { return slices.Contains(t.ListLoneFullNodes(), member.Node) })
+}
+
 // MustKeepReserve reports whether node must leave the write sets that can continue without it. Their values are taking the reserve
 // that the deletes of a write set of two need.
 func (t *Tracker) MustKeepReserve(node model.NodeID) bool { return t.GetSession(node).mustKeepReserve }
 
-// updateMustKeepReserve has the partitions of session planned if the result of MustKeepReserve changes.
+// updateMustKeepReserve has the partitions of session planned if the result of MustKeepReserve or IsFullForWriteSetOfTwo changes.
 func (t *Tracker) updateMustKeepReserve(session *Session) {
-	if mustKeep := session.stats.ReserveLevel >= wire.ReserveShrinking && t.IsFullForWriteSetOfTwo(session.node); mustKeep != session.mustKeepReserve {
-		session.mustKeepReserve = mustKeep
+	isFull := session.stats.ReserveLevel >= wire.ReserveNeeded && t.IsFullForWriteSetOfTwo(session.node)
+	if mustKeep := isFull && session.stats.ReserveLevel >= wire.ReserveShrinking; mustKeep != session.mustKeepReserve || isFull != session.isFullForTwo {
+		session.mustKeepReserve, session.isFullForTwo = mustKeep, isFull
 		t.observer.PlanPartitions(session.partitions)
 	}
 }

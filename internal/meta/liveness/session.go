@@ -28,8 +28,8 @@ type Session struct {
 	// renewedAt is at or after the start of the run's lease, and formerRenewedAt of every earlier run's.
 	renewedAt, formerRenewedAt time.Duration
 	stats                      wire.NodeStats
-	// mustKeepReserve is as of the last heartbeat.
-	mustKeepReserve bool
+	// mustKeepReserve and isFullForTwo, the result of IsFullForWriteSetOfTwo, are as of the last heartbeat.
+	mustKeepReserve, isFullForTwo bool
 	// exit is the last report of a failed run.
 	exit wire.ExitReport
 

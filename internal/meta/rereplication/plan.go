@@ -176,6 +176,8 @@ func (s *Scheduler) getReplacementTimes(record *model.Record, assumesMassOutage 
 		}
 		if progress.isNew {
 			delay = min(delay, settings.ReplaceLoneAfter) // Its return would save little.
+		} else if s.runs.LacksThirdDisk(record) {
+			delay = min(delay, settings.ReplaceLoneAfter) // The partition refuses values meanwhile.
 		} else if assumesMassOutage || s.leader.Now() >= absentSince+delay && s.isMassOutage() {
 			delay *= massOutageFactor
 		}

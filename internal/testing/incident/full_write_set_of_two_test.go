@@ -45,6 +45,7 @@ func TestWriteSetOfThreeLeavesTheReserveToAWriteSetOfTwo(t *testing.T) {
 	options := smallDiskOptions
 	options.Nodes, options.Partitions = 4, 4
 	runVariants(t, options, map[string]bool{"primary": true, "backup": false}, func(s *scenario, isPrimary bool) {
+		require.NoError(s.t, s.SetSettings("replace_after=1h", "replace_lone_after=1h")) // A third copy would end the need.
 		var healthy model.PartitionID
 		for s.isMember(healthy, s.c) {
 			healthy++
@@ -94,5 +95,22 @@ func TestExpireWaitsForTheSpaceOfABackup(t *testing.T) {
 		s.WithArguments(history.Arguments{TTL: time.Hour}, func() {
 			require.Equal(s.t, wire.StatusTryAgain, s.Request(s.a.ID, wire.OperationExpire, writes[0].Key).Response.Status)
 		})
+	})
+}
+
+// A third copy ends the refusal of values, so it does not wait for replace_after.
+func TestWriteSetOfTwoWithAFullDiskGetsAThirdCopyAtOnce(t *testing.T) {
+	options := smallDiskOptions
+	options.Nodes = 4
+	runScript(t, options, func(s *scenario) {
+		require.NoError(s.t, s.SetSettings("replace_after=1h"))
+		s.dropReplica(s.c)
+		s.Run(2 * s.Config.Settings.ReplaceLoneAfter)
+		s.b.Disk.SetFreeBytes(new(int64(smallDiskSize)))
+		s.SetValueSize(fillingValueSize)
+		for index := range maxFillingKeyCount {
+			s.pollUntil(time.Minute, "the value is stored", func() bool { return s.Put(formatFillingKey(index)).IsOK() })
+			s.Run(10 * time.Millisecond)
+		}
 	})
 }
