@@ -60,7 +60,7 @@ a write set of two cannot continue without it.
 | Only its write sets of two refuse values, from the start of its reserve | Overwrites that an absent copy's pin delays were refused (`TestProtectionOfAnAbsentCopyIsBounded`) |
 | They refuse once less than a quarter of its tables is free too, not counting the output of a merge | Kept |
 
-Its write sets of three would still take that space. So once they have taken a quarter of it, the leader moves the node out of those, as it would for a disk without any space. It returns when it has
+Its write sets of three would still take that space. So once a quarter of its reserve is gone too, the leader moves the node out of those, as it would for a disk without any space. It returns when it has
 left its reserve, or no write set of two needs it. The rule for values that outrun a merge counts one member of two, and `EXPIRE` needs the space of its merge on every member, not only on the primary.
 
 On real processes, one of four nodes had a tmpfs with 150 MB free, and another was stopped:

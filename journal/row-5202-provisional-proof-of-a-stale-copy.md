@@ -6,8 +6,10 @@
 
 **Cause.** The newest reachable record counted as final. Row 2310 had fixed that for `inspect` alone.
 
-**Fix.** Both use one rule. Unless a quorum of members has supplied its state, a partition with an absent member is `unproven`, with the cause `may_be_superseded`. Its keys are at risk, and
+**Fix.** Both use one rule. Without a leader, a partition with an absent member is `unproven`, with the cause `may_be_superseded`. Its keys are at risk, and
 the absent members' disks are to be kept. The power-on plan omits them, since the members alone settle the question.
+
+The first fix trusted the states of a quorum of members. An independent test showed that an empty member counted toward it, so that exception is gone.
 
 **Test.** `TestProvisionalDiagnosisDoesNotProveACopyThatMayBeStale`.
 

@@ -27,8 +27,6 @@ type Provisional struct {
 	evidence [][]model.Evidence
 	// incompleteNodes names the nodes whose evidence may lack a lost block.
 	incompleteNodes []string
-	// hasMemberQuorum is set if the states are those of a quorum, one of which has each committed record.
-	hasMemberQuorum bool
 }
 
 // provisionalDriver is the Driver of a Leader that handles no event.
@@ -86,7 +84,7 @@ func NewProvisional(file *config.Cluster, states []*metastate.State, views []*wi
 		return nil, err
 	}
 	state, viewsByNode := service.member.State, make(map[model.NodeID]*wire.NodeView)
-	p := &Provisional{evidence: make([][]model.Evidence, len(state.Partitions)), hasMemberQuorum: len(states) >= file.GetQuorumSize()}
+	p := &Provisional{evidence: make([][]model.Evidence, len(state.Partitions))}
 	for _, view := range views {
 		node, isKnown := service.member.FindNodeID(view.Dump.Address.Name)
 		if !isKnown || !isOfOrigin(view, state.Definition) {
@@ -230,7 +228,7 @@ func (p *Provisional) Diagnose(partition *model.PartitionID) api.Diagnosis {
 		stored := &l.State.Partitions[id]
 		decision := l.EvaluateEvidence(stored.Record, stored.Committed, p.evidence[id])
 		described := l.DescribeEvaluation(&diagnosis.Evaluation{Record: stored.Record, Decision: decision})
-		if absent := recovery.ListAbsentMembers(stored.Record, decision.Survivors); described.Verdict == recovery.VerdictProven && len(absent) > 0 && !p.hasMemberQuorum {
+		if absent := recovery.ListAbsentMembers(stored.Record, decision.Survivors); described.Verdict == recovery.VerdictProven && len(absent) > 0 {
 			described.Verdict, described.MayHaveContinued = recovery.VerdictUnproven, l.GetNodeNames(absent)
 			described.Reason += "; that holds only if the partition has not continued on " + strings.Join(described.MayHaveContinued, " or ") +
 				" under a later record, which only a metadata quorum can tell"

@@ -102,12 +102,12 @@ func (n *Node) sumUninstalledBytes() int64 {
 	return max(total, 0)
 }
 
-// getReserveLevel returns the wire.NodeStats.ReserveLevel of a disk on which a write set of two needs neededBytes.
-func getReserveLevel(freeBytes, neededBytes int64) uint8 {
+// getReserveLevel returns the wire.NodeStats.ReserveLevel of a disk with a reserve of requiredBytes, of which a write set of two keeps at most maxKeptBytes.
+func getReserveLevel(freeBytes, requiredBytes, maxKeptBytes int64) uint8 {
 	switch {
-	case freeBytes < neededBytes*3/4:
+	case freeBytes < min(requiredBytes*3/4, maxKeptBytes):
 		return wire.ReserveShrinking
-	case freeBytes < neededBytes:
+	case freeBytes < min(requiredBytes, maxKeptBytes):
 		return wire.ReserveNeeded
 	default:
 		return wire.ReserveSpare
@@ -139,7 +139,7 @@ func (n *Node) fitToFreeSpace(unflushedBytes int64) (unflushedLimit int64) {
 	required -= usage.countReclaimableBytes()
 	required -= usage.countStepBytes()
 	state.reclaimableBytes = min(usage.garbageBytes, usage.getMaxGarbageBytes())
-	level := getReserveLevel(state.freeBytes, min(required, usage.tableBytes/loneReserveDivisor-mergeBytes))
+	level := getReserveLevel(state.freeBytes, required, usage.tableBytes/loneReserveDivisor-mergeBytes)
 	if state.isInUse {
 		required += model.GetReserveHysteresis(reserve)
 	}

@@ -40,7 +40,7 @@ const (
 	ReserveSpare uint8 = iota
 	// ReserveNeeded makes the node's write sets of two refuse values.
 	ReserveNeeded
-	// ReserveShrinking means that other partitions have taken a quarter of what those write sets need.
+	// ReserveShrinking means that a quarter of the reserve is gone too.
 	ReserveShrinking
 )
 

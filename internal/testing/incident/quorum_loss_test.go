@@ -50,9 +50,9 @@ func TestProvisionalDiagnosisPredictsTheLeadersAndHasNoToken(t *testing.T) {
 		s.Run(3 * time.Second)
 		for _, predicted := range provisional {
 			actual := s.diagnosePartition(predicted.ID)
-			var down []string // Only a quorum, which the one simulated member is, shows that these have not continued alone.
+			var down []string // Only a leader shows that these have not continued alone.
 			for _, member := range predictedMembers[predicted.ID] {
-				if node := s.Nodes[member.Node]; !hasMember && !node.IsRunning() && actual.Verdict == recovery.VerdictProven {
+				if node := s.Nodes[member.Node]; !node.IsRunning() && actual.Verdict == recovery.VerdictProven {
 					down = append(down, getName(node))
 				}
 			}
