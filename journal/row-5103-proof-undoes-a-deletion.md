@@ -10,4 +10,7 @@ meanwhile that the keys answer `DAMAGED` and can be saved.
 
 **Test.** `TestProvenRebuildUndoesNoDeletionOfABlock`.
 
+**A second step.** An independent test of that fix started the intact copy, as `diagnose` advised. It completed the quorum, and the postponed request then deleted its keys. So the primary begins its last
+attempt only under a confirmed assignment (`TestCopyThatCompletesTheQuorumRepairsAnApprovedBlock`). A request is still postponed if the quorum is lost during that attempt.
+
 **Cost.** An approved block stays `DAMAGED` until a quorum runs.

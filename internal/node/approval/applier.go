@@ -121,6 +121,8 @@ func (a *Applier) advancePhase() bool {
 		}
 	case a.phase == phaseIdle && a.env.Now() < a.retryAt:
 		return false
+	case a.phase == phaseIdle && a.replica.IsAssignmentUnconfirmed():
+		return false // The leader would postpone the deletion, and the node that completes its quorum may have the blocks.
 	case a.phase == phaseIdle:
 		a.phase = phaseRepairing
 		a.env.Tables.RetryLostBlocks(a.partition, a.replica.GetManifest(), func() {

@@ -19,6 +19,8 @@ type Replica interface {
 	ScheduleChanges()
 	// IsDeleting is Applier.IsDeleting for a primary, and otherwise false.
 	IsDeleting() bool
+	// IsAssignmentUnconfirmed reports whether too few nodes hold the metadata that the node has applied.
+	IsAssignmentUnconfirmed() bool
 }
 
 // Tracker is the search of a primary or a lone reader for such blocks.

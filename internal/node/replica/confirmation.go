@@ -26,3 +26,5 @@ func (r *Replica) HandleConfirmed() {
 		r.scheduleAck()
 	}
 }
+
+func (o owner) IsAssignmentUnconfirmed() bool { return o.env.IsUnconfirmed }

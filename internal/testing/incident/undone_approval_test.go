@@ -133,6 +133,30 @@ func TestProvenRebuildUndoesNoDeletionOfABlock(t *testing.T) {
 	})
 }
 
+// a and b are no quorum, so the deletion waits. c completes the quorum, and has the block.
+func TestCopyThatCompletesTheQuorumRepairsAnApprovedBlock(t *testing.T) {
+	runVariants(t, sim.Options{Nodes: 9, Configure: keepEntriesInLog}, map[string]bool{"intact copy": true, "spare": false}, func(s *scenario, isIntact bool) {
+		require.NoError(s.t, s.SetSettings("mark_holders=0", "replace_after=1h", "replace_lone_after=1h"))
+		writes, others := s.writeTable(60), s.listNodesExcept(s.a, s.b, s.c)
+		s.dropReplica(s.c)
+		s.loseBlock(0)
+		s.cutPower(others...)
+		s.Run(2 * s.Config.Settings.Lease)
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.Run(s.Config.Settings.IsolationTimeout)
+		require.Equal(s.t, wire.StatusDamaged, s.Get(writes[0].Key).Response.Status)
+		if isIntact {
+			s.startNodes(s.c)
+			s.Run(observationPeriod)
+			s.requireValues(writes...)
+		} else {
+			s.startNodes(others[0])
+			s.Run(observationPeriod)
+			s.requireAbsent(writes[0])
+		}
+	})
+}
+
 // Only c has the approval. The other disks are those of a cluster in which c was destroyed before any approval, and whose write
 // must be kept. So the forced rebuild has the same evidence in both variants.
 func TestForcedRebuildCannotTellWhetherALostDiskHadAnApproval(t *testing.T) {

@@ -122,8 +122,7 @@
   file: meta/planner/serving_deletion.go
   text: '!p.MayRecordDeletion()'
   replacement: 'false'
-  package: testing/incident
-  test: TestProvenRebuildUndoesNoDeletionOfABlock
+  redundant: An unconfirmed primary begins no last attempt, and a deletion that too few nodes hold is not assigned.
 - name: unheld_deletion_is_not_assigned
   file: meta/state/held_log.go
   text: 'len(next.Deletions) > 0 &&'
@@ -142,3 +141,9 @@
   replacement: ''
   package: testing/incident
   test: TestApprovalOfOneHolderIsNotServed
+- name: last_attempt_needs_a_confirmation
+  file: node/approval/applier.go
+  text: 'a.replica.IsAssignmentUnconfirmed():'
+  replacement: 'false:'
+  package: testing/incident
+  test: TestCopyThatCompletesTheQuorumRepairsAnApprovedBlock
