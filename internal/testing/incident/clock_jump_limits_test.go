@@ -90,13 +90,26 @@ func TestWriteOfAKeyThatIsNearlyDueDuringAJumpIsRefusedAtOnce(t *testing.T) {
 	})
 }
 
-// The first start is slow by less than its outage, so that only the unconfirmed correction contradicts the second.
+// With an outage, the first start is slow by less than that, so that only the unconfirmed correction contradicts the second.
 func TestSecondSlowStartShortensNoTTL(t *testing.T) {
-	type variant struct{ clockError, uptime time.Duration }
-	variants := map[string]variant{"hours": {2 * time.Hour, 0}, "a day": {24 * time.Hour, 0}, "long after the correction": {3 * time.Minute, 2 * time.Minute}}
+	type variant struct {
+		clockError, uptime time.Duration
+		hasOutage          bool
+	}
+	variants := map[string]variant{}
+	for name, v := range map[string]variant{
+		"hours": {clockError: 2 * time.Hour}, "a day": {clockError: 24 * time.Hour}, "long after the correction": {clockError: 3 * time.Minute, uptime: 2 * time.Minute},
+	} {
+		variants[name], variants[name+", after an outage"] = v, variant{v.clockError, v.uptime, true}
+	}
 	runVariants(t, sim.Options{}, variants, func(s *scenario, v variant) {
-		s.restartAfterAnOutage(v.clockError+time.Minute, -v.clockError)
-		require.False(s.t, s.HasClockJump())
+		if v.hasOutage {
+			s.restartAfterAnOutage(v.clockError+time.Minute, -v.clockError)
+			require.False(s.t, s.HasClockJump())
+		} else {
+			s.restartWithShiftedClocks(-v.clockError)
+			s.Run(observationPeriod)
+		}
 		s.jumpAllClocks(v.clockError)
 		s.Run(v.uptime)
 		s.restartWithoutWitness(time.Second, func() { s.ShiftAllWallClocks(-v.clockError) })

@@ -142,11 +142,20 @@ func TestLargeJumpRefusesATimeToLive(t *testing.T) {
 }
 
 func TestCorrectionAfterARestartDeletesNoLaterKey(t *testing.T) {
-	variants := map[string]time.Duration{"slow": -2 * time.Hour, "fast": 2 * time.Hour}
-	runVariants(t, sim.Options{}, variants, func(s *scenario, clockError time.Duration) {
+	type variant struct{ clockError, outage time.Duration }
+	variants := map[string]variant{
+		"slow": {-2 * time.Hour, 0}, "slow, after an outage": {-2 * time.Hour, time.Minute},
+		"fast": {2 * time.Hour, 0}, "fast, after an outage": {2 * time.Hour, time.Minute},
+	}
+	runVariants(t, sim.Options{}, variants, func(s *scenario, v variant) {
 		before := s.writeExpiringKey(time.Hour)
-		s.restartAfterAnOutage(time.Minute, clockError)
-		s.jumpAllClocks(-clockError)
+		if v.outage > 0 {
+			s.restartAfterAnOutage(v.outage, v.clockError)
+		} else {
+			s.restartWithShiftedClocks(v.clockError)
+			s.Run(observationPeriod)
+		}
+		s.jumpAllClocks(-v.clockError)
 		require.True(s.t, s.HasClockJump())
 		after := s.writeExpiringKey(time.Hour)
 		s.confirmClockJump(0)
