@@ -98,6 +98,28 @@ func TestFailedWriteOrSyncTakesTheNodeOutOfService(t *testing.T) {
 	})
 }
 
+// The partition may refuse values before the disk is full, so the node need not leave the write set.
+func TestSuddenlyFullDiskInAWriteSetOfTwoLosesNoWrite(t *testing.T) {
+	runSweep(t, 100, 4, func(t *testing.T, index int) string {
+		role, cutsPower := roles[index&1], index>>1&1 == 0
+		r := startBusyCluster(t, index, 2)
+		victim := r.pickMember(role)
+		victim.Disk.SetFreeBytes(new(r.random.Int64N(128 << 10)))
+		r.Run(time.Second)
+		require.NoError(t, victim.ExitErr)
+		if cutsPower {
+			victim.CutPower(fault.PowerCut{})
+		}
+		r.Run(time.Second)
+		victim.Disk.SetFreeBytes(nil)
+		r.startAll()
+		r.waitUntilHealthy()
+		r.runWrites(1100 * time.Millisecond)
+		r.requireEveryWrite()
+		return "full disk on the " + role
+	})
+}
+
 func TestFullDiskLeavesTheWriteSetAndRejoins(t *testing.T) {
 	runSweep(t, 200, 6, func(t *testing.T, index int) string {
 		role, writeSetSize, cutsPower := roles[index&1], 2+index>>1&1, index>>2&1 == 0
