@@ -53,7 +53,8 @@ func TestRestoreKeepsRevocations(t *testing.T) {
 	c.requireExitCode(0, "revoke", "client.password")
 	c.restoreInPlace()
 
-	c.requireExitCode(1, "settings", "set", "archive=none", "--credential", credentials.GetFile(c.Config, "ada"))
+	output := c.requireExitCode(1, "settings", "set", "archive=none", "--credential", credentials.GetFile(c.Config, "ada"))
+	require.Regexp(t, "revoked|bad certificate", output)
 	tlsConfig, password, err := credentials.LoadRESPClient(c.Config)
 	require.NoError(t, err)
 	for _, node := range c.Config.Nodes {

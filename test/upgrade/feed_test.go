@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -19,6 +20,7 @@ func (c *rollingCluster) verifyFeedBesideAnOldNode() {
 	errorOutput, err := feed.StderrPipe()
 	require.NoError(c.t, err)
 	require.NoError(c.t, feed.Start())
+	defer time.AfterFunc(2*time.Minute, func() { _ = feed.Process.Kill() }).Stop()
 	defer func() {
 		_ = feed.Process.Kill()
 		_ = feed.Wait()
