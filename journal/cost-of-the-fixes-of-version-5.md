@@ -20,3 +20,12 @@ The same method, for the later fixes of clocks, replays, revocations and sick ma
 | Write p50 before the event, ms | 307 (299-344) | 305 (281-365) |
 
 These ranges overlap too. The host withheld most CPU time in the slowest run of each program.
+
+And for the clock's invariant, the approvals that every proof hears, the reserves and the bounded links:
+
+| | 76fac1a5 | 92efc049 |
+| --- | --- | --- |
+| Time to writable, s | 2.99 (2.59-3.06) | 3.06 (2.54-3.32) |
+| Three copies, s | 7.75 (6.68-8.34) | 8.09 (7.26-10.42) |
+
+The ranges overlap. The host withheld most CPU time in the slowest run of 92efc049. The cost of flushing at 262,144 operations was not measured.

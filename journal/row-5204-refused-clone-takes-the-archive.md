@@ -22,4 +22,4 @@ Comparing the lineages of earlier epochs needs no marker, but would refuse a pro
 
 **Cost.** One small object, and a listing when a new server's record does not show the archived end to be valid.
 
-**Limit.** A clone that could not reach the store before such an event has no marker.
+**Limit.** A clone that could not reach the store before such an event has no marker (`TestCloneThatFirstReachesTheStoreAfterAnApproval`). That stays open.

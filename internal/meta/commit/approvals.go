@@ -1,6 +1,10 @@
 package commit
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+)
 
 // An approval makes acknowledged writes absent, even for a lone reader under an unconfirmed assignment. Invariant: a node learns of
 // it only once every proof hears that node or a holder of the approval. The same holds for the deletion of its blocks. A proven rebuild
@@ -36,6 +40,7 @@ func (p *Pipeline) CanHoldApproval() bool {
 func (p *Pipeline) IsWithholdingApproval() bool { return p.mayOmitApproval() && !p.CanHoldApproval() }
 
 // MayRecordDeletion reports whether the nodes can confirm the deletion of approved blocks. Reads apply that at once.
+// A primary of an earlier release asks for it without a confirmation, and its postponed request would ignore the copies that return.
 func (p *Pipeline) MayRecordDeletion() bool {
-	return p.State.Roster == nil || p.CanConfirm(p.State.Roster)
+	return p.State.Roster == nil || !p.GetDefinition().HasVersion(model.HeldApprovalVersion) || p.CanConfirm(p.State.Roster)
 }

@@ -60,6 +60,8 @@ func (a *Applier) advanceArchiveCheck(approved []model.LostBlock) {
 	case check.mustRepeat:
 		a.phase = phaseIdle
 		a.checkpoints.StartBackoff()
+	case a.replica.IsAssignmentUnconfirmed():
+		a.phase = phaseIdle // The quorum was lost during this attempt, and the node that restores it may have the blocks.
 	case a.postponeDeletion():
 	case (check.hasFailed || !check.isRepairDone) && a.replica.GetRecord().AwaitsArchive && a.env.Identity.Definition.HasArchive(a.replica.GetRecord()):
 		a.phase = phaseIdle

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -63,5 +64,31 @@ func TestRefusedCloneStaysRefused(t *testing.T) {
 		current.continueClone(s)
 		require.ErrorContains(s.t, s.SyncArchive(), archive.ErrCloned.Error())
 		s.restoreToTime(s.getArchivedTime(synced[2])).requireValues(synced...)
+	})
+}
+
+func TestCloneThatFirstReachesTheStoreAfterAnApproval(t *testing.T) {
+	options := sim.Options{Configure: func(settings *config.Settings) {
+		configureLongRetention(settings)
+		disableMarks(settings)
+	}}
+	runScript(t, options, func(s *scenario) {
+		s.LeaveFaultModel()
+		require.NoError(s.t, s.SyncArchive())
+		s.Run(observationPeriod)
+		clone := s.snapshotCluster()
+		s.writeKeys(3)
+		require.NoError(s.t, s.SyncArchive())
+
+		s.setStoreFate(sim.StoreFails, 0, selectAllRequests)
+		s.startFromImage(clone)
+		s.cutPower(s.Nodes...)
+		s.b.Wipe()
+		s.c.Wipe()
+		s.startNodes(s.b, s.c)
+		s.Store.Filter = nil
+		s.Run(observationPeriod)
+		s.approveAndWrite(s.diagnosePartition(0).Loss)
+		knownbug.ExpectSymptom(s.t, 5204, s.SyncArchive() == nil, "the clone takes the original's archive")
 	})
 }

@@ -178,16 +178,22 @@ func runFenceBeforeARegistration(t *testing.T, version model.ClusterVersion) {
 }
 
 // The write of the epoch into the earlier run's identity fails once, so the node stores its present run.
+// From model.IntactForeignDiskVersion on, the registration would excuse that run too.
 func TestRebuildKeepsTheGenerationOfANodeWhoseFenceHasStoredItsRun(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
-		write, generation := s.writeKey(), s.getGeneration(s.a)
-		for range 3 {
-			s.loseMetadata()
-		}
-		s.a.Disk.FailWrite(1)
-		require.True(s.t, s.runRebuild(api.MetaRebuildRequest{}).Proven)
-		s.waitUntilHealthy()
-		require.Equal(s.t, generation, s.getGeneration(s.a))
-		s.requireValues(write)
-	})
+	t.Parallel()
+	for _, version := range []model.ClusterVersion{0, model.LineageVersion} {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
+			runScript(t, sim.Options{Version: version}, func(s *scenario) {
+				write, generation := s.writeKey(), s.getGeneration(s.a)
+				for range 3 {
+					s.loseMetadata()
+				}
+				s.a.Disk.FailWrite(1)
+				require.True(s.t, s.runRebuild(api.MetaRebuildRequest{}).Proven)
+				s.waitUntilHealthy()
+				require.Equal(s.t, generation, s.getGeneration(s.a))
+				s.requireValues(write)
+			})
+		})
+	}
 }

@@ -157,6 +157,28 @@ func TestCopyThatCompletesTheQuorumRepairsAnApprovedBlock(t *testing.T) {
 	})
 }
 
+// A slow store lengthens the primary's last attempt, during which the quorum is lost.
+func TestQuorumThatIsLostDuringTheLastAttemptRepeatsIt(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 9, Configure: keepEntriesInLog}, func(s *scenario) {
+		require.NoError(s.t, s.SetSettings("mark_holders=0", "replace_after=1h", "replace_lone_after=1h"))
+		writes, others := s.writeTable(60), s.listNodesExcept(s.a, s.b, s.c)
+		s.dropReplica(s.c)
+		s.loseBlock(0)
+		require.NoError(s.t, s.SetSettings("archive="+string(sim.ArchiveURL)))
+		s.Run(observationPeriod)
+		loss := s.diagnosePartition(0).Loss
+		s.approveLoss(0, loss)
+		s.setStoreFate(sim.StoreIsSlow, 2*time.Second, selectAllRequests)
+		s.cutPower(others...)
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		s.Store.Filter = nil
+		require.Equal(s.t, wire.StatusDamaged, s.Get(writes[0].Key).Response.Status)
+		s.startNodes(s.c)
+		s.Run(observationPeriod)
+		s.requireValues(writes...)
+	})
+}
+
 // Only c has the approval. The other disks are those of a cluster in which c was destroyed before any approval, and whose write
 // must be kept. So the forced rebuild has the same evidence in both variants.
 func TestForcedRebuildCannotTellWhetherALostDiskHadAnApproval(t *testing.T) {

@@ -147,3 +147,9 @@
   replacement: 'false:'
   package: testing/incident
   test: TestCopyThatCompletesTheQuorumRepairsAnApprovedBlock
+- name: deletion_request_needs_a_confirmation
+  file: node/approval/archive_check.go
+  text: 'a.replica.IsAssignmentUnconfirmed():'
+  replacement: 'false:'
+  package: testing/incident
+  test: TestQuorumThatIsLostDuringTheLastAttemptRepeatsIt
