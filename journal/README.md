@@ -118,6 +118,7 @@ The files that this index omits record bugs. Those named `row-NNN-*` carry the n
 - [damage-sweeps](damage-sweeps.md), [fault-undo-log](fault-undo-log.md): every sector damaged in turn, and power cuts of real processes.
 - [history-format](history-format.md), [history-checker](history-checker.md): recording every operation, and checking hot keys.
 - [cost-of-the-fixes-of-version-5](cost-of-the-fixes-of-version-5.md): the power event before and after them.
+- [reproductions-and-restored-checks](reproductions-and-restored-checks.md): the independent scripts, and the tests that had excused a bug.
 - [promises](promises.md), [promises-of-version-5](promises-of-version-5.md), [promise-check](promise-check.md): a check of the binary that shares no code with it.
 - [mutations](mutations.md), [ci-lanes-and-shared-mutant-binaries](ci-lanes-and-shared-mutant-binaries.md): a table of removed guards, and CI in lanes.
 - [golden-directories](golden-directories.md): archives of whole clusters from each release.

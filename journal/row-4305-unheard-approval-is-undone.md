@@ -11,7 +11,7 @@ they have stored it, the leader withholds its assignments. The state has the new
 
 | Option | Result |
 | --- | --- |
-| Serve only confirmed approvals | The lone survivor of three nodes would serve no read, against the brief |
+| Serve only confirmed approvals | The lone survivor of three nodes would serve no read |
 | Withhold the reader's role in the planner | It misses the approval of a block, which a running server applies |
 | Apply no approval without holders | The blocked entries include the registrations of the returning nodes |
 | Only refuse the command | It leaves the failure between the check and the commit |

@@ -16,7 +16,7 @@ attempt only under a confirmed assignment (`TestCopyThatCompletesTheQuorumRepair
 **A third step.** The same test found the stale request in two more ways. The quorum was lost during an attempt that a slow archive had lengthened, so the primary now checks again before it asks
 (`TestQuorumThatIsLostDuringTheLastAttemptRepeatsIt`). And a primary of 3dd9de4 has no such check, so the leader postpones only from cluster version 5. That case ran only on real processes.
 
-**What remains,** by reading: a request that is sent in the lease between the loss of the quorum and the next assignment is postponed, and then deletes the approved keys although a copy with them has returned.
+**What remains** (`TestPostponedDeletionIgnoresACopyThatReturns`): a request that is sent in the lease between the loss of the quorum and the next assignment is postponed, and then deletes the approved keys although a copy with them has returned.
 Dropping it needs a new ballot, which was not built.
 
 **Cost.** An approved block stays `DAMAGED` until a quorum runs.

@@ -83,7 +83,9 @@ func TestStalledPipelineOfAConnectedClientWithoutMemoryToReadAhead(t *testing.T)
 	client := f.dialServer()
 	client.sendInput("SET %s value\n", f.cluster.FindKey(2))
 	client.fillSocket(fmt.Sprintf("GET %s\n", f.cluster.FindKey(3)))
-	f.waitForLateAge()
+	for range 3 { // As in runHiddenClose.
+		f.waitForLateAge()
+	}
 	f.cluster.SetRoute(2, wire.RouteWritable, 2)
 	require.NoError(t, client.socket.SetReadDeadline(time.Now().Add(routertest.Timeout)))
 	reply, err := client.reader.ReadString('\n')

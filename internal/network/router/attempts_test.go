@@ -258,4 +258,5 @@ func TestRefusalForADisputedTimeIsNotRetried(t *testing.T) {
 	outcome := submitRequest(t, router, newGet(cluster.FindKey(0)))
 	routertest.Receive(t, requests)
 	require.ErrorIs(t, routertest.Receive(t, outcome), ErrTryAgain)
+	require.Empty(t, requests)
 }

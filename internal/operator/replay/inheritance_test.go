@@ -220,7 +220,7 @@ func drawCommand(t *rapid.T, template string) string {
 var conditionPattern = regexp.MustCompile(` (NX|XX|GT|LT|IFEQ \d)\b|NX\b`)
 
 // The reference runs the lost writes, and then each later write, except one whose reply has said that its key is absent. A conditional write
-// that has had its effect is an assignment there. The expiries may pass before the replay, and do so after it.
+// that has had its effect is an assignment there. The expiries may pass before the replay.
 func TestReplayWithoutAReviewLeavesTheStateOfAHistoryWithoutALoss(t *testing.T) {
 	expiries := []string{"PEXPIREAT k #000", "PERSIST k"}
 	conditionalExpiries := []string{"PEXPIREAT k #500 NX", "PEXPIREAT k #500 XX", "PEXPIREAT k #500 GT", "PEXPIREAT k #500 LT"}

@@ -179,6 +179,28 @@ func TestQuorumThatIsLostDuringTheLastAttemptRepeatsIt(t *testing.T) {
 	})
 }
 
+// The primary has asked for the deletion with a quorum, and the leader receives that request without one.
+func TestPostponedDeletionIgnoresACopyThatReturns(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 9, Configure: keepEntriesInLog}, func(s *scenario) {
+		require.NoError(s.t, s.SetSettings("mark_holders=0", "replace_after=1h", "replace_lone_after=1h"))
+		s.writeTable(60)
+		others := s.listNodesExcept(s.a, s.b, s.c)
+		s.dropReplica(s.c)
+		s.loseBlock(0)
+		s.dropChanges(s.a.Address(), wire.ChangeDeletion)
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.Run(observationPeriod)
+		s.cutPower(others...)
+		s.Run(2 * s.Config.Settings.Lease)
+		s.Filter = nil
+		s.Run(s.Config.Settings.IsolationTimeout)
+		require.Empty(s.t, s.GetRecord(0).Deletions, "the leader records no deletion without a quorum")
+		s.startNodes(s.c)
+		s.Run(observationPeriod)
+		knownbug.ExpectSymptom(s.t, 5103, len(s.GetRecord(0).Deletions) > 0, "keys are deleted although their intact copy has returned")
+	})
+}
+
 // Only c has the approval. The other disks are those of a cluster in which c was destroyed before any approval, and whose write
 // must be kept. So the forced rebuild has the same evidence in both variants.
 func TestForcedRebuildCannotTellWhetherALostDiskHadAnApproval(t *testing.T) {

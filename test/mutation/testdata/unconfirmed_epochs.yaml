@@ -122,7 +122,8 @@
   file: meta/planner/serving_deletion.go
   text: '!p.MayRecordDeletion()'
   replacement: 'false'
-  redundant: An unconfirmed primary begins no last attempt, and a deletion that too few nodes hold is not assigned.
+  package: testing/incident
+  test: TestPostponedDeletionIgnoresACopyThatReturns
 - name: unheld_deletion_is_not_assigned
   file: meta/state/held_log.go
   text: 'len(next.Deletions) > 0 &&'
