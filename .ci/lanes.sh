@@ -72,7 +72,9 @@ run_overload_lane() {
 		while :; do :; done &
 		busy_loops+=($!)
 	done
-	run_step go test -p 2 ./internal/tools/drill ./internal/meta/consensus ./internal/server ./test/writes -timeout 1h
+	# The scheduler gives each session one share. Each of the drills' 130 processes has a session, so their load generator needs one too.
+	run_step setsid --wait go test ./internal/tools/drill -timeout 1h
+	run_step go test -p 2 ./internal/meta/consensus ./internal/server ./test/writes -timeout 1h
 	kill "${busy_loops[@]}"
 }
 
