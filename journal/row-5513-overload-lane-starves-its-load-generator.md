@@ -12,4 +12,5 @@ the consensus tests and the other lanes, and got 5 to 10% of a core.
 
 Three more runs were stopped unfinished. So the failure is older than those commits.
 
-**Fix.** The drills run alone, in a session of their own. Their processes, limits, workloads and the busy loops are unchanged. No non-author has checked this change.
+**Fix.** The drills run alone, in a session of their own. That did not suffice: some still failed in a full run. On four cores, five drills now run at a time, as they already did on fewer.
+Each drill's limits and workload, and the busy loops, are unchanged, but the lane's overload is milder. No non-author has checked this change.

@@ -137,9 +137,9 @@ func TestDrillsOnRealProcesses(t *testing.T) {
 			}
 		}
 	}
-	// The drills mostly wait, so they run at once. With fewer than four cores, that would starve their processes for tens of seconds.
+	// The drills mostly wait, so they run at once. With four cores or fewer, that would starve their processes for tens of seconds.
 	var group errgroup.Group
-	if runtime.GOMAXPROCS(0) < 4 {
+	if runtime.GOMAXPROCS(0) <= 4 {
 		group.SetLimit(5)
 	}
 	for name, test := range tests {
