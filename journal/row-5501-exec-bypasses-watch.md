@@ -1,36 +1,37 @@
-# The `EXEC` of ioredis's cluster client bypassed its `WATCH` (row 5501)
+# The `EXEC` of a cluster client bypassed its `WATCH` (row 5501)
 
 **Found by** an independent test of the clients, on 76fac1a5.
 
-**Symptom.** After one `drain`, 7 or 8 of 32 clients overwrote a watched key that another client had changed. No command failed.
+**Symptom.** After one `drain`, 7 or 8 of 32 cluster clients of ioredis, and up to 38 of 96 of node-redis, overwrote a watched key that another client had changed. No command failed.
 
-**Cause.** A watch belongs to its connection. That client routes each command by its current slots, so after a refresh it sends `MULTI` to a node that has no watch.
-A node accepts any key, so the slots may have been outdated for long before the `WATCH`.
+**Cause.** A watch belongs to its connection, and both libraries can change the connection before `MULTI`:
 
-**Fix.** `WATCH` is refused on a connection that is known to be of that client: by its handshake (version 6 with RESP3, without the request for notifications), or by its keys, as for `MOVED`.
-The error names the remedy, a standalone client.
+- ioredis routes each command by its current slots. A node accepts any key, so the slots may have been outdated for long before the `WATCH`.
+- node-redis moves the unsent commands of a `nodeClient` to another node when a push takes its node's last slot, after its own check of the watch.
+
+The other node gets the bytes of an unconditional transaction, so it cannot refuse it.
+
+**First fix.** `WATCH` was refused once a connection was known to be of ioredis's cluster client: by its RESP3 handshake, or by 10 to 100 keys of the node's own slots.
+The same test then lost updates with RESP2 and one key for each client. No amount of evidence helps, since the first `WATCH` can already be bypassed.
+
+**Fix.** The rule is reversed (`resp/watch_pinning.go`). `WATCH` is refused if the handshake *may* be that of such a client, whatever the keys. Where a standalone client sends the same handshake,
+its application says so by a connection name that ends with `standalone`, which every version of both libraries can set. The error names that remedy.
+Without a library name, ioredis is known by its ready check, and node-redis by its request for notifications in upper case.
 
 | Alternative | Why not |
 | --- | --- |
 | `MOVED` for a watch of another node's slot, as in Valkey | A slot can still move between `WATCH` and `EXEC`, and here every failover and handoff moves some |
-| Refuse an `EXEC` without a watch while its slot is new on the node | That fails all ordinary transactions of ioredis after each failover, and no time bounds the gap between the two commands |
-| Refuse `WATCH` on every connection of ioredis without notifications | That includes each standalone client with RESP2, whose watches are safe |
+| Refuse an `EXEC` without a watch while its slot is new on the node | That fails ordinary transactions after each failover, and no time bounds the gap between the two commands |
+| Withhold the push from a connection with a watch, or close that connection first | The push of any other node has the same effect, and a paused node can do neither |
+| Leave the node one slot | node-redis would keep a dead node. Moving that slot later has the same race |
+| Send the ID of the node's next departure with the reply to `WATCH`, so that node-redis ignores that push | Nodes cannot agree on that ID in advance, and the client would keep the dead node |
 
-**What remains.** With RESP2 the two clients send the same bytes, until 10 to 100 keys of different slots have told them apart. A client that sends no library name is never identified.
+**Tests.** `TestWatchIsRefusedIfItsClientMaySendExecElsewhere`, `TestWatchIsAcceptedIfItsClientKeepsTheConnection`, and `TestParcelTransactionsOfStockLibraries` with the libraries themselves.
+On real processes with the drain, ioredis with RESP2 lost 4 updates before the fix, and node-redis 15. With it they lost none, since each `WATCH` was refused.
+The cluster clients of ioredis 4.28.5, 5.3.2, 5.8.2 and 6.2.0 are refused, also with `disableClientInfo`.
 
-**Test.** `TestParcelTransactionsOfStockLibraries`, `TestWatchIsRefusedOnceTheKeysIdentifyTheClusterClientOfIORedis`, and for the rest `TestWatchOfAnUnidentifiedClusterClientOfIORedis`.
-On real processes with the drain, the cluster clients lost no update, since each `WATCH` was refused, and standalone clients lost none in 8,579 transactions.
+**Cost.** A program that watches on a cluster client needs a second client. A standalone client of node-redis with RESP3, its default in version 6, or of ioredis with RESP2 needs that name.
+So does an unnamed library that begins a connection with a lower-case `info`. The last release had no `WATCH`, and other transactions are unaffected.
 
-**Cost.** A program that watches on the cluster client needs a second client. So does a standalone one of version 6 with `maintNotifications: "disabled"`, or it removes that option.
-
-## node-redis
-
-The same test found lost updates with `WATCH` on a `nodeClient` of node-redis's cluster client: up to 38 of 96 clients during a `drain`. When a push takes a node's last slot, the
-library moves that connection's queued commands to another node, after its own check of the watch. No fix was built, since each candidate fails:
-
-| Candidate | Why not |
-| --- | --- |
-| Refuse the `WATCH` | That connection has the handshake of a standalone client, and may use any key |
-| Withhold the push from a connection with a watch | The push of any other node has the same effect |
-| Leave the node one slot | The library would keep a dead node for good. Moving that slot later has the same race |
-| Refuse transactions without a watch after such a push | Each rolling restart would fail ordinary transactions, which this library never resends |
+**What remains.** ioredis without a library name and with `enableReadyCheck: false` sends nothing before its application's commands, so it equals go-redis without a name, or `valkey-cli` with lower-case input.
+A node could only refuse `WATCH` for all of them. `TestWatchOfAnUnidentifiedClusterClientOfIORedis` is the expected failure.

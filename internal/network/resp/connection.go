@@ -256,6 +256,7 @@ func (c *connection) readArguments(command *command, argumentCount int) (refusal
 	if refusal != nil {
 		return refusal, nil
 	}
+	c.noteHandshakeCommand(command.spec, name, argumentCount-1)
 	scopeRefusal := cmp.Or(c.recheckPassword(), c.checkScope(command.spec.scope))
 	if scopeRefusal != nil && command.spec.noteRefusal == nil {
 		return scopeRefusal, nil

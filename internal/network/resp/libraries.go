@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
 // Some libraries take a reply for a statement about other commands. Their connections get a form that they cannot misread.
@@ -25,17 +23,6 @@ func (s *session) hasLibraryVersion(minMajor, minMinor int) bool {
 	var major, minor int
 	_, _ = fmt.Sscanf(s.labels.libraryVersion, "%d.%d", &major, &minor)
 	return major > minMajor || major == minMajor && minor >= minMinor
-}
-
-// isIORedisCluster reports whether the handshake, or the keys up to key, identify the cluster client of ioredis. With RESP3, the
-// standalone client of version 6 asks for notifications by default.
-func (c *connection) isIORedisCluster(key []byte) bool {
-	if !c.isIORedis() || c.hasRequestedNotifications {
-		return false
-	}
-	now := c.server.readClock()
-	c.slots.tracker.noteSlot(model.ComputeSlot(key), c.server.getSlotMoves(now), now)
-	return c.protocol == 3 && c.hasLibraryVersion(6, 0) || c.slots.tracker.isProven() && !c.slots.hasScanned
 }
 
 // resendRule says after which errors a library's resend would repeat or reorder other commands.

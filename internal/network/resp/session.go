@@ -51,8 +51,9 @@ type session struct {
 
 	hasLowerCaseCommand, hasRequestedNotifications bool
 
-	labels clientLabels
-	slots  slotRefreshState
+	handshake handshake
+	labels    clientLabels
+	slots     slotRefreshState
 }
 
 func newSession(server *Server) session {

@@ -32,10 +32,7 @@ const (
 var (
 	errAborted      = errors.New("EXECABORT Transaction discarded because of previous errors.") //nolint:staticcheck,revive // Libraries know this text.
 	errWatchRefused = errors.New("EXECABORT Transaction discarded because WATCH was refused")
-	// errUnpinnedWatch: a watch belongs to its connection, and that client chooses the connection of EXEC by the slots of that moment.
-	errUnpinnedWatch = errors.New("ERR WATCH is refused, because the cluster client of ioredis can send EXEC to another node, " +
-		"without the watch; use a standalone client of any node, and leave its maintNotifications on")
-	errTooLarge = fmt.Errorf("ERR a transaction with its watches has at most %d arguments and %d bytes", maxArgumentCount, model.MaxTransactionSize)
+	errTooLarge     = fmt.Errorf("ERR a transaction with its watches has at most %d arguments and %d bytes", maxArgumentCount, model.MaxTransactionSize)
 )
 
 // openTransaction is what a connection has collected for its next EXEC.
@@ -193,7 +190,7 @@ func (c *connection) executeLocally(reply []byte, commands ...[][]byte) []byte {
 func handleWatch(c *connection, keys [][]byte) ([]byte, error) {
 	if err := c.checkKeys(slices.All(keys), false); err != nil {
 		return nil, err
-	} else if c.isIORedisCluster(keys[0]) {
+	} else if c.mayBypassWatch() {
 		return nil, errUnpinnedWatch
 	} else if !c.execDeadline.IsZero() { // The connection may close before the EXEC of a new transaction.
 		return nil, newRefusal(errPaused)

@@ -7,39 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
-
-// readWatchReply watches a key of the node's own slots, and returns the line of the reply.
-func (c *rawClient) readWatchReply() string {
-	c.sendInput("WATCH %s\n", listOwnedKeys()[0])
-	reply, err := c.reader.ReadString('\n')
-	require.NoError(c.t, err)
-	return reply
-}
-
-func TestWatchIsRefusedOnceTheKeysIdentifyTheClusterClientOfIORedis(t *testing.T) {
-	f := startFixture(t)
-	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
-	client := f.dialWithKeys("ioredis", listOwnedKeys())
-	require.Regexp(t, "^-ERR WATCH is refused", client.readWatchReply())
-	client.sendInput("MULTI\nSET foo a\nEXEC\n")
-	client.requireLines(`\+OK`, queued, "-EXECABORT .*")
-
-	require.Equal(t, "+OK\r\n", f.dialWithKeys("ioredis", append(listOwnedKeys(), "foo")).readWatchReply(), "a standalone client uses any slot")
-	standalone := f.dialWithKeys("ioredis", listOwnedKeys())
-	standalone.sendInput("WATCH foo\n") // The slot of foo has never been this node's.
-	standalone.requireLines(`\+OK`)
-	require.Equal(t, "+OK\r\n", f.dialWithKeys("redis-py", listOwnedKeys()).readWatchReply(), "redis-py keeps the connection of a watch")
-}
-
-// With RESP2, both clients of ioredis send the same bytes until their keys differ.
-func TestWatchOfAnUnidentifiedClusterClientOfIORedis(t *testing.T) {
-	f := startFixture(t)
-	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
-	knownbug.ExpectSymptom(t, 5501, f.dialWithKeys("ioredis", listOwnedKeys()[:1]).readWatchReply() == "+OK\r\n",
-		"a cluster client gets a watch that its EXEC may bypass")
-}
 
 func TestPauseFailsAWatchedTransactionOnItsOwnConnection(t *testing.T) {
 	limits := defaultLimits

@@ -20,8 +20,10 @@ if (library === "ioredis") {
     addResult(await client.multi().call(...once).rpush(events, "sorted").hset(key, "status", "sorted").exec());
   }
   // The cluster client could send EXEC to another node than WATCH.
-  if (mode === "cluster") await assert.rejects(client.watch(key), /^ReplyError: ERR WATCH is refused/);
-  const watcher = mode === "cluster" ? new Redis(address) : client;
+  for (const redisOptions of mode === "cluster" ? [{}, { protocol: 2 }, { disableClientInfo: true }, { protocol: 2, disableClientInfo: true }] : []) {
+    await assert.rejects(new Cluster([address], { redisOptions }).watch(key), /^ReplyError: ERR WATCH is refused/);
+  }
+  const watcher = mode === "cluster" ? new Redis({ ...address, protocol: 2, connectionName: "parcels-standalone" }) : client;
   for (const hasConflict of [true, false]) {
     await watcher.watch(key);
     if (hasConflict) await client.hset(key, "status", "held");
@@ -34,7 +36,10 @@ if (library === "ioredis") {
     const transaction = mode === "cluster" ? client.multi().addCommand(key, false, once) : client.multi().addCommand(once);
     results.push(await transaction.rPush(events, "sorted").hSet(key, "status", "sorted").exec());
   }
-  const watcher = mode === "cluster" ? await client.nodeClient(client.masters[0]) : client; // Its cluster client has no WATCH.
+  // The cluster client has no WATCH, and could move the EXEC of a node's client to another node.
+  const unnamed = mode === "cluster" ? await client.nodeClient(client.masters[0]) : client;
+  await assert.rejects(unnamed.watch(key), /^Error: ERR WATCH is refused/);
+  const watcher = await createClient({ socket: address, name: "parcels-standalone" }).connect();
   for (const hasConflict of [true, false]) {
     await watcher.watch(key);
     if (hasConflict) await client.hSet(key, "status", "held");

@@ -40,3 +40,9 @@
   replacement: 'false'
   package: network/router
   test: TestNodeWithoutCollectionsListsNoStringAsOne
+- name: watch_needs_a_client_that_keeps_its_connection
+  file: network/resp/transaction.go
+  text: 'c.mayBypassWatch()'
+  replacement: 'false'
+  package: network/resp
+  test: TestWatchIsRefusedIfItsClientMaySendExecElsewhere
