@@ -45,6 +45,15 @@ func (r CompactionRequest) GetBacklog() mergequeue.Backlog {
 
 func (r CompactionRequest) getFreeSize() int64 { return cmp.Or(r.FreeSize, math.MaxInt64) }
 
+// getWeightedGarbageSize counts all tables as garbage once enough of them has expired, however small they are. GarbageSize omits the
+// values that the expired records have replaced, and no later write need reveal those.
+func (r CompactionRequest) getWeightedGarbageSize() int64 {
+	if table.ExceedsExpiredShare(r.Manifest, r.ClusterTime) {
+		return r.Manifest.GetSize()
+	}
+	return r.Space.GetGarbageWeight() * r.GarbageSize
+}
+
 // SelectMerge returns the merge that is due among the files that are available, and its inputs. Unfinished merges come first, and
 // otherwise those that gain the most for each byte.
 func (r CompactionRequest) SelectMerge(isUnavailable func(*model.TableFile) bool) (mergequeue.Merge, []model.TableFile) {
@@ -63,7 +72,7 @@ func (r CompactionRequest) SelectMerge(isUnavailable func(*model.TableFile) bool
 			return mergequeue.Merge{Kind: mergequeue.Full, Priority: math.Inf(1)}, merging
 		}
 	} else {
-		inputs = table.PickCompaction(r.Manifest, r.Space.GetGarbageWeight()*r.GarbageSize, isExcluded)
+		inputs = table.PickCompaction(r.Manifest, r.getWeightedGarbageSize(), isExcluded)
 	}
 	merged := &model.Manifest{Files: inputs}
 	size := float64(max(merged.GetSize(), 1))

@@ -115,6 +115,11 @@ func needsFullMerge(runs []sortedRun, garbageSize int64) bool {
 	return newerSize >= max(minSize, oldestSize*fullMergePercent/100) || garbageSize >= max(minSize, total.size*garbagePercent/100)
 }
 
+// ExceedsExpiredShare reports whether more than garbagePercent of manifest's files has expired at now.
+func ExceedsExpiredShare(manifest *model.Manifest, now model.ClusterTime) bool {
+	return 100*GetExpiredSize(manifest, now) > garbagePercent*manifest.GetSize()
+}
+
 // PickCompaction returns the consecutive files that are due for a merge, if any.
 func PickCompaction(manifest *model.Manifest, garbageSize int64, isExcluded func(*model.TableFile) bool) []model.TableFile {
 	runs := groupRuns(manifest.Files, isExcluded)
