@@ -1,17 +1,21 @@
 # shellcheck shell=bash
 # Defines the lanes. A lane is a function run_NAME_lane, which has core_count cores to itself.
 
-# A stage is a list of NAME:CORE_COUNT, and starts when the previous one has ended. The lanes that compile and link
-# much do not run beside those whose clusters must answer in time.
+# A stage is a list of NAME:CORE_COUNT, and starts when the previous one has ended. The lanes that compute, compile
+# or link much do not run beside those whose clusters must answer in time.
 readonly stages=(
-	'mutants:16 simulations:12 static:4'
-	'race:20 tests:12'
+	'mutants:12 simulations:10 race:8 static:2'
+	'tests:32'
+	'race_processes:16 race_servers:16'
 	'promises:12 upgrade:16 overload:4'
 )
 
 readonly last_release=3dd9de4
 # Packages that have no goroutines or only drive other processes, in which the race detector can find nothing.
 readonly sequential_packages='/(spec|test/(clients|kernel|mutation|upgrade)|model|config|wire|node|replica|state|planner|report|placement|recovery|damage|incident|sim)$'
+# Packages whose tests wait in real time, for other processes or for servers in their own process.
+readonly process_packages='/(drill|local|test/(process|promises|runbook|writes))$'
+readonly server_packages='/(client|consensus|network/.*|operator/.*|platform/.*|server|objectstore|fault|load)$'
 
 # run_setup_lane precedes all lanes. It installs the tools and fills the build cache.
 run_setup_lane() {
@@ -39,9 +43,10 @@ run_static_lane() {
 }
 
 # run_tests_lane runs the README's test command. The simulations yield the CPU to the other packages, so they get a longer timeout.
+# GOMAXPROCS limits both the packages that run at once and the threads of each.
 run_tests_lane() {
 	run_step configure_kernel_tests
-	run_step go test ./... -timeout 1h
+	run_step env GOMAXPROCS=$(((core_count + 2) / 3)) go test ./... -timeout 1h
 }
 
 # run_simulations_lane runs all seeds, of which `go test ./...` runs a sample.
@@ -50,7 +55,16 @@ run_simulations_lane() {
 }
 
 run_race_lane() {
-	run_step test_concurrent_packages
+	run_step test_concurrent_packages $(((core_count + 1) / 2)) --invert-match "$process_packages|$server_packages"
+}
+
+# These two lanes run one package at a time, so that no other package delays its timers and replies.
+run_race_processes_lane() {
+	run_step test_concurrent_packages 1 "$process_packages"
+}
+
+run_race_servers_lane() {
+	run_step test_concurrent_packages 1 "$server_packages"
 }
 
 run_upgrade_lane() {
@@ -123,6 +137,9 @@ test_rolling_upgrade() {
 	fi
 }
 
+# test_concurrent_packages runs package_count packages at a time under the race detector. The other arguments select them, as for grep -E.
 test_concurrent_packages() {
-	go list ./... | grep -Ev "$sequential_packages" | xargs go test -race -p $(((core_count + 2) / 3)) -timeout 1h
+	local package_count=$1
+	shift
+	go list ./... | grep -Ev "$sequential_packages" | grep -E "$@" | xargs go test -race -p "$package_count" -timeout 1h
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -75,7 +76,9 @@ func TestIncident78PipelinesToASilentWriteSetLeaveMemoryToOtherConnections(t *te
 		pipelines = append(pipelines, conn)
 		sending.Go(func() (err error) {
 			for count := 0; count < pipelineLength && err == nil; count++ {
-				_, err = io.WriteString(conn, deadWrite)
+				if err = conn.SetDeadline(time.Now().Add(testTimeout)); err == nil {
+					_, err = io.WriteString(conn, deadWrite)
+				}
 			}
 			return err
 		})
@@ -88,6 +91,7 @@ func TestIncident78PipelinesToASilentWriteSetLeaveMemoryToOtherConnections(t *te
 	require.NoError(t, <-sent)
 	other.repeatUntil("SET "+deadKey+" refused", "-UNAVAILABLE")
 	for _, conn := range pipelines {
+		require.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 		for range pipelineLength {
 			require.Regexp(t, "^-(UNAVAILABLE|TRYAGAIN|UNKNOWN) ", conn.readLine())
 		}

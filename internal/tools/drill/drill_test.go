@@ -118,6 +118,10 @@ func TestDrillsOnRealProcesses(t *testing.T) {
 					current.Preload.PartitionSize = 128 << 10
 				}
 			}
+			if name == "bad-sectors" { // Every log needs writes to damage, which a sleep beside a starved load does not ensure.
+				index := slices.IndexFunc(scenario.Steps, func(current step) bool { return current.Sleep > 0 })
+				scenario.Steps = slices.Insert(scenario.Steps, index+1, step{Wait: waitHealthy}, step{Fill: &struct{}{}})
+			}
 			report, err := runSmallDrill(t.Context(), t, scenario, executable, t.Output())
 			require.NoError(t, err)
 			require.True(t, report.Passed, report.Failures)
