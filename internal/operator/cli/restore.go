@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/operator/archives"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
@@ -31,6 +32,8 @@ type restoreResult struct {
 	CompleteUntil *time.Time `json:"complete_until"`
 	// Gaps lists the partitions that were restored to an earlier time.
 	Gaps []archives.Gap `json:"gaps"`
+	// ApprovedLosses lists the partitions in which an approval has dropped restored data. CompleteUntil is then nil.
+	ApprovedLosses []model.PartitionID `json:"approved_losses"`
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -81,17 +84,31 @@ archive's key hash. Its nodes read the store themselves, and go on after --wait.
 		if result.Partitions, err = waitForRestore(ctx, o); err != nil {
 			return err
 		}
+		events, err := o.client.ListEvents(o.Context(), time.Time{})
+		if err != nil {
+			return err
+		}
+		if result.ApprovedLosses = listLossesSinceRestore(events, request); len(result.ApprovedLosses) > 0 {
+			result.CompleteUntil = nil
+		}
 		if !slices.ContainsFunc(request.Partitions, hasRestoredWrite) {
 			fmt.Fprintf(o.ErrOrStderr(), "Warning: every partition is empty, because the archive has no restorable write up to %s.\n",
 				formatArchiveTime(result.Time, "the latest point"))
 		}
-		return printResult(o.Command, result, func(output io.Writer) {
+		err = printResult(o.Command, result, func(output io.Writer) {
 			fmt.Fprintf(output, "Restored %s of cluster %s to %s.\n",
 				formatCount(o.cluster.Partitions, "partition"), result.Source, formatArchiveTime(result.Time, "the latest point"))
 			printCompleteTime(output, result.CompleteUntil)
 			printRows(output, gaps, maxListedRows, func(gap archives.Gap) string { return "  Missing: " + formatGap(gap) })
+			printRows(output, result.ApprovedLosses, maxListedRows, func(partition model.PartitionID) string {
+				return fmt.Sprintf("  Missing: an approval has dropped restored data of partition %d; see `salvor history --partition %[1]d`", partition)
+			})
 			o.printNextCommand(output, "status")
 		})
+		if err == nil && len(result.ApprovedLosses) > 0 {
+			return errNotAllWell
+		}
+		return err
 	})
 }
 
