@@ -27,5 +27,4 @@ Each replay now counts like a new approval for that (`TestSkippedWriteBetweenTwo
 **Cost.** In a partition that has had a loss or a restore, the first skipped write of a key is a write: it aborts a `WATCH`, appears in the feed, and needs disk space. More lost writes need a review.
 
 **Limit.** A removal that names no element, such as `LTRIM` or `ZREMRANGEBYSCORE`, precedes the lost additions, whether or not it had an effect.
-If a second approval loses a skipped write too, the replay does not evaluate its condition again: 2 of 3,000 random histories then differed from Valkey without a review.
-That is open as row 5418, and no fix was tried: `TestWriteOfASecondLossThatWasSkippedBecauseOfTheFirst` is the expected failure.
+A skipped write that a second approval loses too is [row 5418](row-5418-skipped-expiry-of-a-second-loss.md).

@@ -25,8 +25,8 @@ const (
 	PathCheckpoint       = "/v1/checkpoint"        // Takes TaskID. Returns TaskState.
 	PathScrub            = "/v1/scrub"             // Takes TaskID. Returns TaskState.
 	PathQuarantineList   = "/v1/quarantine/list"   // Returns QuarantineList.
-	PathQuarantineExport = "/v1/quarantine/export" // Takes Node, Name and Cursor. Returns QuarantinePage.
-	PathQuarantinePurge  = "/v1/quarantine/purge"  // Takes TaskID, Node and Names. Returns TaskState.
+	PathQuarantineExport = "/v1/quarantine/export" // Takes Node, Name, Cursor and MaxVersion. Returns QuarantinePage.
+	PathQuarantinePurge  = "/v1/quarantine/purge"  // Takes TaskID, Node, Names and MaxVersion. Returns TaskState.
 	PathRebuildMeta      = "/v1/meta/rebuild"      // Takes the Nodes that are permanently lost. Returns MetaRebuild.
 	PathCheckStop        = "/v1/ok-to-stop"        // Takes Nodes. Returns StopCheck.
 	PathDrain            = "/v1/drain"             // Takes Node. Returns DrainState.
@@ -77,6 +77,9 @@ type Request struct {
 	IgnoresArchiveErrors bool `json:"ignore_archive_errors,omitempty"`
 	Force                bool `json:"force,omitempty"`
 	WasHalted            bool `json:"was_halted,omitempty"`
+
+	// MaxVersion is the highest cluster version whose quarantined writes the caller can interpret. A program before version 5 omits it.
+	MaxVersion model.ClusterVersion `json:"max_version,omitempty"`
 
 	// Time is the caller's present time.
 	Time time.Time `json:"time,omitzero"`

@@ -24,7 +24,8 @@ func evaluateCondition(options *wire.Options, current *table.Version, expiresAt 
 	if options.Condition == wire.ConditionUnchanged {
 		if holds = current.Decree <= options.Decree; !holds && current.IsDecreeBound {
 			return wire.VerdictUndecidable
-		} else if !holds && (mayPrecede(current.Inheritance.Value, options.Decree) || mayPrecede(current.Inheritance.Expiry, options.Decree)) {
+		} else if !holds && (mayPrecede(current.Inheritance.Value, options.Decree) || mayPrecede(current.Inheritance.Expiry, options.Decree) ||
+			current.Inheritance.Value.HasFlag(model.AssignmentFollowsExpiry)) {
 			return wire.VerdictInherited
 		}
 	}

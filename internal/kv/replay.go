@@ -387,10 +387,15 @@ func (r *replayRun) checkChange(change *command.Change, isCounter bool) model.Re
 		return model.ReplayUnknownDelete
 	case isWholeKey && isChanged && (key.isWritten || r.hasOlderContent(key)):
 		return model.ReplayNotSuperseded
+	case isChanged && key.Type.IsCollection() && command.IsKeyword(change.Words[0], command.NameLoad): // A write of one element may have created it.
+		return model.ReplayCreatedCollection
 	case isChanged && change.Effect == command.EffectAssignment && r.hasInheritedValue(key, change):
 		return model.ReplayInheritedValue
-	case (isWholeKey || r.hasEmptiedKey(change)) && !key.isUnchanged && r.lacksLostExpiry(key):
+	case (isWholeKey || r.hasEmptiedKey(change)) && !key.isUnchanged &&
+		(r.lacksLostExpiry(key) || key.Inheritance.Value.HasFlag(model.AssignmentFollowsExpiry)):
 		return model.ReplayInheritedExpiry
+	case change.ElementName != nil && change.IsRemoval() && key.ExpiresAt != 0 && r.mayHaveBeenEmptied(key):
+		return model.ReplayEmptiedKey
 	case isWholeKey && isChanged:
 		key.isSkipped = true
 		return model.ReplayOverwritten

@@ -39,7 +39,7 @@ func (r *replayRun) hasInheritedValue(key *replayedKey, change *command.Change) 
 	target := r.findTarget(key, change)
 	assignment := target.GetAssignments().Value
 	switch {
-	case !target.Exists && target.Inheritance == model.EmptiedInheritance:
+	case !target.Exists && target.Inheritance.IsEmptied():
 		return !change.IsRemoval()
 	case !target.Exists: // Only a write that its condition has skipped sets that flag of an expiry.
 		return target.Inheritance.Expiry.HasFlag(model.AssignmentIsModified) && r.precedesLostWrite(key, target.Inheritance.Value)
@@ -157,6 +157,14 @@ func (r *replayRun) hasEmptiedKey(change *command.Change) bool {
 	return change.IsRemoval() && !r.keysByName[string(change.Words[1])].hasGuard && !r.IsCopy
 }
 
+// mayHaveBeenEmptied reports whether further removals may have left no element of the changed key in a history without a loss. Its
+// present elements would then have no expiry. The key has no record of the removals of another loss, or of those before the approval of a contradiction.
+func (r *replayRun) mayHaveBeenEmptied(key *replayedKey) bool {
+	return !key.isUnchanged && key.Type.IsCollection() && key.Type != model.TypeList &&
+		(!key.hasLaterExpiry || r.mayLackInheritance(key.GetAssignments().Expiry)) &&
+		(key.Inheritance.Value.HasFlag(model.AssignmentIsModified) || r.LossEnd != 0 || r.Branch != 0)
+}
+
 // expiresBeforeLostExpiry reports whether key has been removed, or will be, while the lost transaction would have kept it.
 func (r *replayRun) expiresBeforeLostExpiry(key *replayedKey) bool {
 	if !key.Exists {
@@ -185,6 +193,8 @@ func (r *replayRun) checkExpiry(key *replayedKey) model.ReplayResult {
 		return model.ReplayInheritedExpiry
 	case !key.Exists || r.hasLostExpiryPassed(key) || assignment.HasFlag(model.AssignmentIsBound) && assignment.GetDecree() > r.Since:
 		return model.ReplayInheritedExpiry
+	case key.lostExpiry != 0 && r.mayHaveBeenEmptied(key):
+		return model.ReplayEmptiedKey
 	default:
 		return model.ReplayApplied
 	}

@@ -52,9 +52,15 @@ func (s *source) FindRecord(key []byte) transaction.Record {
 	// transaction.Key.ConfirmCondition stores a delete also for a key of which the tables have no record.
 	inherited := version.Inheritance.Expiry
 	hasRecord := !version.IsDecreeBound && (!inherited.HasFlag(model.AssignmentIsBound) || !inherited.HasFlag(model.AssignmentIsModified))
+	inheritance := s.machine.getInheritance(&version)
+	// An expired record that has inherited its expiry is the only evidence of the writes that have expired with it.
+	if !version.Exists && (version.Inheritance.Value.HasFlag(model.AssignmentFollowsExpiry) ||
+		inherited != 0 && inherited.MayPrecedeLoss(s.GetFirstDecreeAfterLoss())) {
+		inheritance.Value = inheritance.Value.AddFlag(model.AssignmentFollowsExpiry)
+	}
 	return transaction.Record{
 		Type: version.Type, Value: version.Value, ExpiresAt: version.ExpiresAt, Decree: version.Decree,
-		IsRemoved: !version.Exists && version.Decree != 0 && hasRecord, Inheritance: s.machine.getInheritance(&version),
+		IsRemoved: !version.Exists && version.Decree != 0 && hasRecord, Inheritance: inheritance,
 		SharedPrefix: version.SharedPrefix,
 	}
 }

@@ -14,13 +14,17 @@ const (
 	// AssignmentIsBound is set if the decree is only an upper bound.
 	AssignmentIsBound
 	// AssignmentIsModified is set once a later write has computed another value from the assigned one, or has been skipped because of it.
-	// The value of a list has it once an item has been removed or replaced.
+	// The value of a collection has it once an element has been removed, or an item replaced.
 	AssignmentIsModified
 	assignmentFlagCount = iota
 )
 
 // AssignmentIsRequired is the highest bit of the value of a string, once a write has been skipped only because its key exists.
 const AssignmentIsRequired Assignment = 1 << 63
+
+// AssignmentFollowsExpiry is a bit of the value of a key, once an expiry from before a loss may have removed the writes after that loss.
+// Only an assignment or a delete of the whole key clears it.
+const AssignmentFollowsExpiry Assignment = 1 << 62
 
 // NewAssignment returns the assignment at decree.
 func NewAssignment(decree Decree, flags Assignment) Assignment {
@@ -29,11 +33,16 @@ func NewAssignment(decree Decree, flags Assignment) Assignment {
 
 // GetDecree returns the decree of the write.
 func (a Assignment) GetDecree() Decree {
-	return Decree(a &^ AssignmentIsRequired >> assignmentFlagCount)
+	return Decree(a &^ (AssignmentIsRequired | AssignmentFollowsExpiry) >> assignmentFlagCount)
 }
 
 // HasFlag reports whether flag is set.
 func (a Assignment) HasFlag(flag Assignment) bool { return a&flag != 0 }
+
+// MayPrecedeLoss reports whether a is set, and may be below firstDecree, from which on each write follows every approved loss.
+func (a Assignment) MayPrecedeLoss(firstDecree Decree) bool {
+	return a != 0 && (a.GetDecree() < firstDecree || a.HasFlag(AssignmentIsBound))
+}
 
 // AddFlag returns a with flag, unless a is 0.
 func (a Assignment) AddFlag(flag Assignment) Assignment {
@@ -50,12 +59,15 @@ type Inheritance struct{ Value, Expiry Assignment }
 // EmptiedInheritance is that of the delete of a collection that has no element left. It replaces no lost write of other elements.
 var EmptiedInheritance = Inheritance{Value: NewAssignment(0, AssignmentIsModified)}
 
+// IsEmptied reports whether i is EmptiedInheritance, with or without AssignmentFollowsExpiry.
+func (i Inheritance) IsEmptied() bool {
+	i.Value &^= AssignmentFollowsExpiry
+	return i == EmptiedInheritance
+}
+
 // Confirm returns what a record with i stores once a write has been skipped because of its state or, with needsAbsence, its existence. It returns
 // false if the record, which has recordDecree, already keeps a replay from ignoring that write. Each write from firstDecree on follows every approved loss.
 func (i Inheritance) Confirm(valueType ValueType, needsAbsence bool, recordDecree, firstDecree Decree) (confirmed Inheritance, isNeeded bool) {
-	mayPrecedeLoss := func(a Assignment) bool {
-		return a != 0 && (a.GetDecree() < firstDecree || a.HasFlag(AssignmentIsBound))
-	}
 	isConfirmed := cmp.Or(i.Expiry, i.Value).HasFlag(AssignmentIsModified) // An element has no expiry.
 	switch confirmed = i; {
 	case valueType == TypeString && needsAbsence:
@@ -65,5 +77,5 @@ func (i Inheritance) Confirm(valueType ValueType, needsAbsence bool, recordDecre
 	default:
 		confirmed = Inheritance{i.Value.AddFlag(AssignmentIsModified), i.Expiry.AddFlag(AssignmentIsModified)}
 	}
-	return confirmed, (!isConfirmed || recordDecree < firstDecree) && (mayPrecedeLoss(i.Value) || mayPrecedeLoss(i.Expiry))
+	return confirmed, (!isConfirmed || recordDecree < firstDecree) && (i.Value.MayPrecedeLoss(firstDecree) || i.Expiry.MayPrecedeLoss(firstDecree))
 }

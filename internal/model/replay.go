@@ -102,31 +102,35 @@ const (
 	ReplayInheritedExpiry
 	ReplayUnrecordedWrite
 	ReplayOtherLoss
+	ReplayEmptiedKey
+	ReplayCreatedCollection
 )
 
 var replayReasons = [...]string{
-	ReplayMerged:          "later writes have overwritten some of its assignments, which were omitted",
-	ReplayRepeated:        "an earlier replay has applied it",
-	ReplayResent:          "the application has sent it again under its idempotency ID",
-	ReplayOverwritten:     "later writes have overwritten all of its assignments",
-	ReplayWithheld:        "it can be applied only to unchanged keys",
-	ReplayChangedInput:    "its effect depends on a key that has changed since",
-	ReplayMissingInput:    "its effect depends on an earlier lost write that was not replayed",
-	ReplayReplacedKey:     "one of its keys has been deleted, replaced or has expired",
-	ReplayUnknownDelete:   "the tables no longer show whether one of its keys or elements was deleted since",
-	ReplayChangedCounter:  "a checkpoint has only the value of a counter that has changed since, and not the lost increments",
-	ReplayCopiedCounter:   "an earlier replay has copied a counter from a checkpoint, which may include the increment",
-	ReplayRemovedElement:  "lost writes have removed or replaced elements, and the checkpoint does not show which commands",
-	ReplayExpiredID:       "its keys have changed, and the idempotency ID of a resend may have expired",
-	ReplayReusedID:        "other commands have used its idempotency ID since",
-	ReplayFailedCommand:   "one of its commands fails on the present value of its key",
-	ReplayFollowsEntry:    "an earlier replay has applied log entries, and the checkpoint does not show whether later lost writes undid them",
-	ReplayNotSuperseded:   "a lost write replaces or removes a key that has changed since, and that may still hold older content",
-	ReplayPartlyRepeated:  "an earlier replay from a checkpoint has applied only some of its keys",
-	ReplayInheritedValue:  "a later write, such as an increment, an append or one that its condition has skipped, may have built on the value from before the loss, which the lost write replaces",
-	ReplayInheritedExpiry: "later writes have kept the expiry from before the loss, which the lost write replaces",
-	ReplayUnrecordedWrite: "it may undo a later write that changed nothing, of which there is no record before the approval of a contradiction",
-	ReplayOtherLoss:       "another approval has lost a write of one of its keys, and the later of the two lost writes may lack the effect of the earlier one",
+	ReplayMerged:            "later writes have overwritten some of its assignments, which were omitted",
+	ReplayRepeated:          "an earlier replay has applied it",
+	ReplayResent:            "the application has sent it again under its idempotency ID",
+	ReplayOverwritten:       "later writes have overwritten all of its assignments",
+	ReplayWithheld:          "it can be applied only to unchanged keys",
+	ReplayChangedInput:      "its effect depends on a key that has changed since",
+	ReplayMissingInput:      "its effect depends on an earlier lost write that was not replayed",
+	ReplayReplacedKey:       "one of its keys has been deleted, replaced or has expired",
+	ReplayUnknownDelete:     "the tables no longer show whether one of its keys or elements was deleted since",
+	ReplayChangedCounter:    "a checkpoint has only the value of a counter that has changed since, and not the lost increments",
+	ReplayCopiedCounter:     "an earlier replay has copied a counter from a checkpoint, which may include the increment",
+	ReplayRemovedElement:    "lost writes have removed or replaced elements, and the checkpoint does not show which commands",
+	ReplayExpiredID:         "its keys have changed, and the idempotency ID of a resend may have expired",
+	ReplayReusedID:          "other commands have used its idempotency ID since",
+	ReplayFailedCommand:     "one of its commands fails on the present value of its key",
+	ReplayFollowsEntry:      "an earlier replay has applied log entries, and the checkpoint does not show whether later lost writes undid them",
+	ReplayNotSuperseded:     "a lost write replaces or removes a key that has changed since, and that may still hold older content",
+	ReplayPartlyRepeated:    "an earlier replay from a checkpoint has applied only some of its keys",
+	ReplayInheritedValue:    "a later write, such as an increment, an append or one that its condition has skipped, may have built on the value from before the loss, which the lost write replaces",
+	ReplayInheritedExpiry:   "later writes have kept the expiry from before the loss, which the lost write replaces",
+	ReplayUnrecordedWrite:   "it may undo a later write that changed nothing, of which there is no record before the approval of a contradiction",
+	ReplayOtherLoss:         "another approval has lost a write of one of its keys, and the later of the two lost writes may lack the effect of the earlier one",
+	ReplayEmptiedKey:        "lost and later removals may together have emptied the collection, which would have removed its expiry",
+	ReplayCreatedCollection: "it imports a key, and later writes that may only have added elements have created a collection there",
 }
 
 // String returns the reason for the result. That of ReplayApplied is empty.

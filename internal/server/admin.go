@@ -157,6 +157,9 @@ func checkLeader(leader *meta.Leader, path string, request *api.Request) error {
 	if isReport && !leader.IsViewCurrent() && !errors.Is(err, meta.ErrNodesUnheard) {
 		return meta.ErrNotLeader
 	}
+	if err == nil && (path == api.PathQuarantineExport || path == api.PathQuarantinePurge) {
+		err = leader.CheckCommandVersion(request.MaxVersion)
+	}
 	if err == nil && request.PartitionCount != 0 {
 		return leader.CheckPartitionCount(request.PartitionCount)
 	}

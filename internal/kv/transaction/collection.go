@@ -25,6 +25,9 @@ func (k *Key) CreateCollection(valueType model.ValueType) {
 		if header.ClearedAt = t.decree; k.isLoaded && !k.isChanged && k.record.Type == model.TypeNone {
 			header.ClearedAt, record.Inheritance.Expiry = k.record.Decree, k.record.Inheritance.Expiry
 		}
+		if k.record.Type == model.TypeNone && k.record.Inheritance.Value.HasFlag(model.AssignmentFollowsExpiry) {
+			record.Inheritance.Value = model.NewAssignment(t.decree, model.AssignmentFollowsExpiry)
+		}
 	}
 	k.replaceRecord(record)
 	k.setHeader(header)
@@ -64,6 +67,9 @@ func (k *Key) SetLength(length int64) {
 	case length <= 0:
 		k.deleteEmptyCollection()
 	case length != k.header.Length:
+		if length < k.header.Length {
+			k.noteRemoval()
+		}
 		k.header.Length, k.isChanged = length, true
 	}
 }
@@ -126,7 +132,7 @@ func (k *Key) DeleteElement(name []byte) { k.DeleteItem(name, nil) }
 func (k *Key) DeleteItem(name, value []byte) {
 	if k.addChange(name, nil, true) {
 		if k.record.Type == model.TypeList { // Only a list without this flag has never used a position twice.
-			k.record.Inheritance.Value = k.record.Inheritance.Value.AddFlag(model.AssignmentIsModified)
+			k.noteRemoval()
 		}
 		k.header.Checksum -= model.HashElement(k.record.Type, name, value)
 	}
@@ -140,7 +146,9 @@ func (k *Key) ConfirmElement(name []byte) {
 		k.deleteEmptyCollection()
 	default:
 		value, isFound := k.GetElement(name)
-		k.addChange(name, value, !isFound)
+		if k.addChange(name, value, !isFound) && !isFound {
+			k.noteRemoval()
+		}
 	}
 }
 

@@ -86,10 +86,17 @@ func (k *Key) ConfirmElementCondition(name []byte) {
 	}
 }
 
+// noteRemoval records that a write has removed an element of the collection, or would have but for a lost write.
+func (k *Key) noteRemoval() {
+	k.record.Inheritance.Value = k.record.Inheritance.Value.AddFlag(model.AssignmentIsModified)
+}
+
 // deleteEmptyCollection is Delete for a key that has no element left. That is no assignment, since lost writes may have added further ones.
 func (k *Key) deleteEmptyCollection() {
-	hasInheritance := k.GetInheritance() != model.Inheritance{} || k.transaction.mayPrecedeReplay() && k.GetType() != model.TypeNone
+	inheritance := k.GetInheritance()
+	hasInheritance := inheritance != model.Inheritance{} || k.transaction.mayPrecedeReplay() && k.GetType() != model.TypeNone
 	if k.Delete(); hasInheritance {
 		k.record.Inheritance = model.EmptiedInheritance
+		k.record.Inheritance.Value |= inheritance.Value & model.AssignmentFollowsExpiry
 	}
 }

@@ -66,6 +66,15 @@ func (v *View) CheckPartitionCount(count int) error {
 	return nil
 }
 
+// CheckCommandVersion refuses a command whose highest cluster version, which is 0 below model.TransactionVersion, is below the cluster's.
+func (v *View) CheckCommandVersion(highest model.ClusterVersion) error {
+	if highest = max(highest, model.TransactionVersion-1); v.State.Definition.HasVersion(highest + 1) {
+		return fmt.Errorf("the cluster has version %d, and this command supports versions up to %d, so it would misread the quarantine; "+
+			"use the program that the cluster runs", v.State.Definition.Version, highest)
+	}
+	return nil
+}
+
 func (v *View) GetRecord(partition model.PartitionID) *model.Record {
 	return v.State.Partitions[partition].Record
 }

@@ -81,7 +81,7 @@ func (c *Client) ListQuarantine(ctx context.Context, partition *model.PartitionI
 
 // GetQuarantinePage returns one page of a quarantine item. A nil cursor starts at the first write. It waits like ListQuarantine.
 func (c *Client) GetQuarantinePage(ctx context.Context, node, name string, cursor []byte) (*api.QuarantinePage, error) {
-	request := api.Request{TaskID: rand.Uint64() | 1, Node: node, Name: name, Cursor: cursor}
+	request := api.Request{TaskID: rand.Uint64() | 1, Node: node, Name: name, Cursor: cursor, MaxVersion: model.MaxClusterVersion}
 	for deadline := time.Now().Add(quarantineReadTimeout); time.Now().Before(deadline); {
 		if page, err := callLeader[api.QuarantinePage](ctx, c, api.PathQuarantineExport, request); err != nil || !page.IsPending {
 			return page, err
@@ -92,7 +92,7 @@ func (c *Client) GetQuarantinePage(ctx context.Context, node, name string, curso
 
 // PurgeQuarantine deletes items, which are on one node.
 func (c *Client) PurgeQuarantine(ctx context.Context, items []api.QuarantineItem) error {
-	request := api.Request{TaskID: rand.Uint64() | 1}
+	request := api.Request{TaskID: rand.Uint64() | 1, MaxVersion: model.MaxClusterVersion}
 	for _, item := range items {
 		request.Node, request.Names = item.Node, append(request.Names, item.Name)
 	}

@@ -7,7 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
+	"github.com/pinecrest-freight/salvor/internal/kv/command"
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/router"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestCollectionThatASecondLossHasEmptiedReplacesNoWriteOfTheFirst(t *testing.T) {
@@ -156,13 +159,55 @@ func TestSkippedWriteBetweenTwoReplaysIsKept(t *testing.T) {
 	}
 }
 
+// The expiry passes between the later writes and the further ones.
 func TestLostDeleteIsListedAfterAFurtherWriteOfItsExpiredKey(t *testing.T) {
+	for _, test := range []struct {
+		later, further string
+		isListed       bool
+	}{
+		{"HSET k later x", "HDEL k other", true},
+		{"HSET k later x", "HSET k other x", true},
+		{"HSET k later x", "HSET k other x; PEXPIREAT k 9000", true},
+		{"HSET k later x", "HSET k other x, PEXPIREAT k 9000", true},
+		{"HSET k later x", "HDEL k other; HSET k other x", true},
+		{"HSET k later x", "HSET k other x, HDEL k other, HDEL k other, HSET k a y", true},
+		{"HSET k later x", "HSET k other x, DEL k", false},
+		{"HSET k later x", "HSET k other x, SET k x", false},
+		{"", "HSET k other x, PEXPIREAT k 9000", false},
+		{"HSET k later x, PEXPIREAT k 2500, HSET k later y", "HSET k other x", false},
+	} {
+		lostWrites := []string{"DEL k", "DEL k;"}
+		if test.isListed { // The removal of a field needs a review whenever its hash has been replaced.
+			lostWrites = append(lostWrites, "HDEL k a")
+		}
+		for _, lost := range lostWrites {
+			for _, isFlushed := range []bool{false, true} {
+				p := newTestPartition(t)
+				p.runScript("HSET k a x; PEXPIREAT k 2000")
+				p.loseWrites(lost, isFlushed)
+				p.runScript(test.later)
+				if p.env.CommittedTime = 3000; isFlushed {
+					p.flushLog()
+				}
+				p.runScript(test.further)
+				outcomes := p.replayItems(Options{})
+				require.Equal(t, test.isListed, outcomes == string(OutcomeUndecidable), "%+v %s %v: %s", test, lost, isFlushed, outcomes)
+				p.cluster.Close()
+			}
+		}
+	}
+}
+
+func TestLaterElementSupersedesNoImportedCollection(t *testing.T) {
 	p := newTestPartition(t)
 	defer p.cluster.Close()
-	p.runScript("HSET k a x; PEXPIREAT k 2000")
-	p.loseWrites("DEL k", false)
-	p.runScript("HSET k later x")
-	p.env.CommittedTime = 3000
-	p.runScript("HDEL k other")
-	knownbug.ExpectSymptom(t, 5416, p.replayItems(Options{}) != "undecidable", "nothing lists the field that the kept expiry has removed")
+	p.loseRequests(func() {
+		words := newWords(command.NameLoad, []byte("k"), command.LoadAttributes{Type: model.TypeList}.Append(nil), []byte("imported"))
+		batch := model.Transaction{Protocol: 2, Commands: [][][]byte{words}, Import: &model.ImportBatch{Sequence: 1}}
+		_, err := p.Execute(t.Context(), router.Request{Operation: wire.OperationTransaction, Key: []byte("salvor.import.0"), Value: model.Append(nil, &batch)})
+		require.NoError(t, err)
+	}, false)
+	require.Equal(t, "applied", p.replayItems(Options{DryRun: true}))
+	p.runScript("RPUSH k later")
+	require.Equal(t, "undecidable => later", p.replayItems(Options{})+" => "+p.runCommands("LRANGE k 0 -1"))
 }

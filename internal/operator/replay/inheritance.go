@@ -38,6 +38,13 @@ func (t *lostTransaction) mayReviveString(key api.Text, older *lostTransaction) 
 	})
 }
 
+// hasSkippedExpiry reports whether the condition of an expiry of key in t has failed on an expiry that lacks the write older.
+func (t *lostTransaction) hasSkippedExpiry(key api.Text, older *lostTransaction) bool {
+	return slices.Contains(t.expiryKeys, string(key)) && slices.ContainsFunc(t.results, func(result api.QuarantinedWrite) bool {
+		return string(result.Key) == string(key) && t.skipsWrite(result.ExpiryBelow, &older.candidate)
+	})
+}
+
 // markPredecessorsOfOtherLosses sets Replay.PrecedesOtherLoss in transactions, which are in order.
 func markPredecessorsOfOtherLosses(transactions []*lostTransaction) {
 	lastLosses := map[string]*api.Loss{}
@@ -60,7 +67,7 @@ func withholdOutdatedResults(transactions []*lostTransaction) {
 		for _, key := range t.keys {
 			writes := lastWrites[string(key)]
 			for _, older := range writes {
-				if t.predatesWrite(&older.candidate) || t.mayReviveString(key, older) {
+				if t.predatesWrite(&older.candidate) || t.mayReviveString(key, older) || t.hasSkippedExpiry(key, older) {
 					t.withholdTransaction(model.ReplayLookup, OutcomeUndecidable, outdatedResultReason)
 				}
 				t.results = slices.DeleteFunc(t.results, func(result api.QuarantinedWrite) bool {

@@ -200,8 +200,13 @@ func (p *testPartition) describeWrites(entries []model.Entry) (writes []api.Quar
 
 // loseWrites runs script, moves its entries or, with isFlushed, their checkpoint to a new item, and approves that loss.
 func (p *testPartition) loseWrites(script string, isFlushed bool) *api.Loss {
+	return p.loseRequests(func() { p.runScript(script) }, isFlushed)
+}
+
+// loseRequests is loseWrites for the requests that runWrites sends.
+func (p *testPartition) loseRequests(runWrites func(), isFlushed bool) *api.Loss {
 	manifest, kept, keptDecree := p.manifest, slices.Clone(p.entries), p.lastDecree
-	p.runScript(script)
+	runWrites()
 	item := p.addItem(p.lastDecree, p.describeWrites(p.entries[len(kept):])...)
 	item.Node, item.FirstDecree, item.LastDecree, item.EntryCount = "n0", keptDecree+1, p.lastDecree, len(p.entries)-len(kept)
 	if isFlushed && item.EntryCount > 0 {

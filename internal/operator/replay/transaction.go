@@ -24,6 +24,8 @@ type lostTransaction struct {
 	// results has the new state of each key that a log entry writes.
 	results    []api.QuarantinedWrite
 	setsExpiry bool
+	// expiryKeys lists the keys of the commands that only change an expiry. The results state their effects.
+	expiryKeys []string
 	// withheld is the outcome, with reason, if the primary answers model.ReplayWithheld.
 	withheld Outcome
 	reason   string
@@ -159,7 +161,7 @@ func (t *lostTransaction) addCommands(content *api.QuarantinedTransaction) {
 		case changes[0].Effect == command.EffectExpiry && string(reply) == ":1\r\n" && isPastExpiry(words, t.Time):
 			t.request.Commands = append(t.request.Commands, newWords("DEL", words[1]))
 		case changes[0].Effect == command.EffectExpiry:
-			t.setsExpiry = true
+			t.setsExpiry, t.expiryKeys = true, append(t.expiryKeys, string(words[1]))
 		default:
 			t.request.Commands = append(t.request.Commands, words)
 			t.request.Replay.ResultHash += command.HashCumulativeReply(words, reply)

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
@@ -136,11 +135,36 @@ func TestPopOfASecondLossTakesNoItemOfTheFirst(t *testing.T) {
 }
 
 func TestWriteOfASecondLossThatWasSkippedBecauseOfTheFirst(t *testing.T) {
+	for _, test := range []struct{ kept, first, second string }{
+		{"RPUSH k a", "PEXPIREAT k 6000", "PEXPIREAT k 8000 GT"},
+		{"RPUSH k a", "PEXPIREAT k 6000", "RPUSH k b; PEXPIREAT k 8000 XX"},
+		{"SET k a PXAT 5000", "PERSIST k;", "PEXPIREAT k 8000 NX;"},
+		{"SET k a", "PEXPIREAT k 6000", "PEXPIREAT k 8000 XX"},
+		{"ZADD k 9 m", "ZADD k 1 m", "ZADD k GT 5 m"},
+	} {
+		for variant := range 8 {
+			isFirstFlushed, isSecondFlushed, isPurged := variant&1 != 0, variant&2 != 0, variant&4 != 0
+			p := newTestPartition(t)
+			p.runScript(test.kept)
+			p.loseWrites(test.first, isFirstFlushed)
+			p.loseWrites(test.second, isSecondFlushed)
+			if items := p.items; isPurged {
+				p.items, items[1].Node, p.approvals[1].WriteSet = items[:1], "n1", []string{"n1"}
+				require.NotContains(t, p.replayItems(Options{}), OutcomeUndecidable, "%+v %d", test, variant)
+				p.items = items[1:]
+			}
+			require.Contains(t, p.replayItems(Options{}), OutcomeUndecidable, "%+v %d", test, variant)
+			p.cluster.Close()
+		}
+	}
+}
+
+func TestRemovalsOfTwoLossesLeaveNoExpiryOnALaterWrite(t *testing.T) {
 	p := newTestPartition(t)
 	defer p.cluster.Close()
-	p.runScript("RPUSH k a")
-	p.loseWrites("PEXPIREAT k 6000", false)
-	p.loseWrites("PEXPIREAT k 8000 GT", false)
-	isListed := strings.Contains(p.replayItems(Options{}), string(OutcomeUndecidable))
-	knownbug.ExpectSymptom(t, 5418, !isListed && p.runCommands("PEXPIRETIME k") != "8000", "the key keeps the earlier expiry without a review")
+	p.runScript("SADD k a b; PEXPIREAT k 5000")
+	p.loseWrites("SREM k a", false)
+	p.loseWrites("SREM k b", false)
+	p.runScript("SADD k a")
+	require.Contains(t, p.replayItems(Options{}), OutcomeUndecidable)
 }

@@ -112,3 +112,33 @@
   replacement: 'lowest < r.LossEnd && false'
   package: operator/replay
   test: TestReplayOfAnotherApprovalNeedsAReview
+- name: expired_record_flags_its_successor
+  file: kv/source.go
+  text: 'inheritance.Value = inheritance.Value.AddFlag(model.AssignmentFollowsExpiry)'
+  replacement: ''
+  package: operator/replay
+  test: TestLostDeleteIsListedAfterAFurtherWriteOfItsExpiredKey
+- name: skipped_expiry_of_a_second_loss_is_listed
+  file: operator/replay/inheritance.go
+  text: ' || t.hasSkippedExpiry(key, older)'
+  replacement: ''
+  package: operator/replay
+  test: TestWriteOfASecondLossThatWasSkippedBecauseOfTheFirst
+- name: removal_from_a_key_that_may_have_been_emptied_is_listed
+  file: kv/replay.go
+  text: 'key.ExpiresAt != 0 && r.mayHaveBeenEmptied(key)'
+  replacement: 'false'
+  package: operator/replay
+  test: TestRemovalsOfTwoLossesLeaveNoExpiryOnALaterWrite
+- name: expiry_of_a_key_that_may_have_been_emptied_is_listed
+  file: kv/replay_inheritance.go
+  text: 'key.lostExpiry != 0 && r.mayHaveBeenEmptied(key)'
+  replacement: 'false'
+  package: operator/replay
+  test: TestOnlyAnAssignmentSupersedesALostWrite
+- name: created_collection_supersedes_no_import
+  file: kv/replay.go
+  text: 'key.Type.IsCollection() && command.IsKeyword(change.Words[0], command.NameLoad)'
+  replacement: 'false'
+  package: operator/replay
+  test: TestLaterElementSupersedesNoImportedCollection
