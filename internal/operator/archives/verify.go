@@ -22,6 +22,8 @@ type Verification struct {
 type Problem struct {
 	Object string `json:"object"`
 	Cause  string `json:"cause"`
+	// IsUnreadable is set for a file with a bad sector, which Verify never removes.
+	IsUnreadable bool `json:"-"`
 }
 
 // IsIntact reports whether no object is damaged, and the newest archived entries can be restored.
@@ -32,6 +34,24 @@ func (v *Verification) IsIntact() bool {
 // IsForked reports whether a partition has a fork marker, which no repair removes.
 func (v *Verification) IsForked() bool {
 	return slices.ContainsFunc(v.Gaps, func(gap Gap) bool { return gap.Cause == archive.ErrForked.Error() })
+}
+
+// DescribeRepair returns the steps that repair the archive, or "" if it is intact or no step does.
+func (v *Verification) DescribeRepair() string {
+	if v.IsIntact() || v.IsForked() {
+		return ""
+	}
+	steps := ""
+	if slices.ContainsFunc(v.Problems, func(problem Problem) bool { return problem.IsUnreadable }) {
+		steps += "delete each file that cannot be read, and then "
+	}
+	// The deletion of an unreadable table leaves the checkpoints that name it.
+	if steps != "" || len(v.Problems) > 0 && v.ObjectsRemoved == 0 {
+		steps += "run `archive verify --remove-damaged` and then "
+	} else {
+		steps += "run "
+	}
+	return "Only the cluster that has written the archive can repair it. While every partition is healthy, " + steps + "`archive sync`."
 }
 
 // Verify checks every digest. If removesDamaged is set, it deletes the corrupt objects and the checkpoints that need them, so
@@ -52,7 +72,7 @@ func (s *Source) Verify(removesDamaged bool) (*Verification, error) {
 	result := &Verification{ObjectsChecked: found.ObjectCount, BytesChecked: found.ByteCount, Problems: []Problem{}}
 	var damaged []string
 	for _, problem := range found.Problems {
-		result.Problems = append(result.Problems, Problem{problem.Name, problem.Err.Error()})
+		result.Problems = append(result.Problems, Problem{problem.Name, problem.Err.Error(), len(problem.RemovableNames) == 0})
 		damaged = append(damaged, problem.RemovableNames...)
 	}
 	if slices.Sort(damaged); removesDamaged && len(damaged) > 0 {

@@ -226,8 +226,8 @@ The exit code is 3 if an object is corrupt or missing, or a partition's newest a
 			fmt.Fprintf(output, "%s (%s) checked, %d damaged, %d removed.\n",
 				formatCount(result.ObjectsChecked, "object"), formatBytes(result.BytesChecked), len(result.Problems), result.ObjectsRemoved)
 			printRows(output, result.Problems, maxListedRows, func(problem archives.Problem) string { return "  " + problem.Cause })
-			if printGaps(output, result.Gaps); !result.IsIntact() && !result.IsForked() {
-				fmt.Fprintln(output, "While every partition is healthy, `archive verify --remove-damaged` and then `archive sync` repair the archive.")
+			if printGaps(output, result.Gaps); result.DescribeRepair() != "" {
+				fmt.Fprintln(output, result.DescribeRepair())
 			}
 		})
 	}).MarkFlagsMutuallyExclusive(removeDamagedFlag, archiveFlag)

@@ -1,0 +1,29 @@
+package archives
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+)
+
+func TestRepairNamesOnlyTheStepsThatHelp(t *testing.T) {
+	const prefix = "Only the cluster that has written the archive can repair it. While every partition is healthy, "
+	for name, test := range map[string]struct {
+		result   Verification
+		expected string
+	}{
+		"intact":  {Verification{}, ""},
+		"forked":  {Verification{Gaps: []Gap{{Cause: archive.ErrForked.Error()}}}, ""},
+		"gap":     {Verification{Gaps: []Gap{{Cause: causeArchiveEnd}}}, prefix + "run `archive sync`."},
+		"corrupt": {Verification{Problems: []Problem{{}}}, prefix + "run `archive verify --remove-damaged` and then `archive sync`."},
+		"removed": {Verification{Problems: []Problem{{}}, ObjectsRemoved: 1}, prefix + "run `archive sync`."},
+		"bad sector": {
+			Verification{Problems: []Problem{{IsUnreadable: true}}},
+			prefix + "delete each file that cannot be read, and then run `archive verify --remove-damaged` and then `archive sync`.",
+		},
+	} {
+		require.Equal(t, test.expected, test.result.DescribeRepair(), name)
+	}
+}
