@@ -66,7 +66,7 @@ func (l *Loop) planPartition(partition model.PartitionID) {
 	l.scheduler.StartPlanning(record)
 	if state.StartPlanning(record); l.approver.AwaitsApproval(partition) {
 		l.approver.PlanApproval(record)
-	} else if !l.prover.PlanSeal(record) && !l.executor.MaybeRevokeArchiveWaiver(record) {
+	} else if !l.prover.PlanSeal(record) && !l.executor.MaybeRevokeArchiveWaiver(record) && !l.addCopiesOfDeadPartition(record) {
 		actions := l.planner.Plan(l.executor.GetPlannerView(record))
 		switch actions.Step {
 		case planner.StepLearners:
@@ -77,4 +77,11 @@ func (l *Loop) planPartition(partition model.PartitionID) {
 		l.executor.ExecuteActions(record, actions)
 	}
 	l.partitions.AddAdvancingCount(state.CountAdvancing() - previousCount)
+}
+
+// addCopiesOfDeadPartition proposes record with the copies that it no longer lists, if the partition has no server, and reports whether it
+// did. A recovery and a loss report use only listed copies. The record of a forced rebuild or of a pending restore stays as it is.
+func (l *Loop) addCopiesOfDeadPartition(record *model.Record) bool {
+	return l.partitions.GetActiveServer(record.Partition) == nil && !record.Rebuilt && !record.IsStopped() && !l.GetDefinition().AwaitsRestore &&
+		!l.partitions.IsRecoveringMany() && l.scheduler.AddUnlistedCopies(record)
 }

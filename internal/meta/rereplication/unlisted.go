@@ -8,7 +8,7 @@ import (
 )
 
 // The copies of a node that is decommissioned and down leave their records without being deleted. If the node returns, they
-// become former copies again, and are deleted after a new verification.
+// become former copies again, and are deleted after a new verification. Until then a recovery may use them.
 
 // noteUnlistedCopies has those of the partitions in held planned whose records do not name the node of known.
 func (s *Scheduler) noteUnlistedCopies(known *nodeState, held []model.PartitionID) {

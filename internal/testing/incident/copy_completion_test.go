@@ -167,6 +167,33 @@ func TestRecommissionedNodeDeletesItsReplacedCopy(t *testing.T) {
 	})
 }
 
+// The other nodes restart on empty disks, so the replaced copy is the only one.
+func TestApprovalKeepsTheReplacedCopyOfADecommissionedNode(t *testing.T) {
+	variants := map[string]bool{"recommissioned": true, "still decommissioned": false}
+	runVariants(t, sim.Options{Nodes: 4}, variants, func(s *scenario, isRecommissioned bool) {
+		writes := s.writeTable(10)
+		s.removeWhileDown()
+		others := slices.DeleteFunc(slices.Clone(s.Nodes), func(node *sim.Node) bool { return node == s.b })
+		s.cutPower(others...)
+		if isRecommissioned {
+			_, err := sim.RunCommand(s.Cluster, func(leader *meta.Leader, done func(struct{}, error)) {
+				leader.Recommission(getNames(s.b), func(err error) { done(struct{}{}, err) })
+			})
+			require.NoError(s.t, err)
+		}
+		for _, node := range others {
+			node.Wipe()
+		}
+		s.startNodes(s.Nodes...)
+		s.requireStaysDead()
+		diagnosis := s.diagnosePartition(0)
+		require.GreaterOrEqual(s.t, diagnosis.Loss.BestCopy.Decree, writes[len(writes)-1].Response.Decree, diagnosis.Reason)
+		s.approveLoss(0, diagnosis.Loss)
+		s.waitUntilHealthy()
+		s.requireValues(writes...)
+	})
+}
+
 // The disk holds the grown partition once, but not beside the tables that the copy has fetched first.
 func TestCopyOfAGrowingPartitionAsksForNoMerge(t *testing.T) {
 	t.Parallel()
