@@ -106,6 +106,8 @@ type PartitionDiagnosis struct {
 	MayOmitLosses bool `json:"may_omit_losses,omitempty"`
 	// AwaitsResume is set if the partition needs the archive while the rebuild is paused.
 	AwaitsResume bool `json:"awaits_resume,omitempty"`
+	// AwaitsRestore is set if the cluster serves nothing until an interrupted `salvor restore` is repeated.
+	AwaitsRestore bool `json:"awaits_restore,omitempty"`
 	// MayHaveContinued is set in a provisional diagnosis that has no loss report. It lists the absent nodes that may hold later writes, under a record that no running process has.
 	MayHaveContinued []string `json:"may_have_continued,omitempty"`
 	// Quarantined lists the live nodes with a quarantine item of the partition, if an approval would restart that empty.

@@ -54,6 +54,9 @@ func (s *Surveyor) DescribeEvaluation(found *Evaluation) api.PartitionDiagnosis 
 	if diagnosis.AwaitsResume = s.State.Policy.Paused && decision.Loss == nil && decision.UsesArchive(); diagnosis.AwaitsResume {
 		diagnosis.Reason += "; `rebuild pause` stops the copying of tables from the archive"
 	}
+	if diagnosis.AwaitsRestore = s.GetDefinition().AwaitsRestore; diagnosis.AwaitsRestore {
+		diagnosis.Reason = api.ErrRestorePending.Error()
+	}
 	for _, holder := range record.Copies {
 		if session := s.nodes.GetSession(holder.Node); session.IsLive() && session.GetStats().LocalError != "" {
 			diagnosis.Reason += fmt.Sprintf("; %s has a local error: %s", s.GetNodeName(holder.Node), session.GetStats().LocalError)

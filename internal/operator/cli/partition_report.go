@@ -38,6 +38,8 @@ func printPartitionDiagnosis(output io.Writer, partition api.PartitionDiagnosis,
 			if remedy != "" {
 				fmt.Fprintf(output, "To avoid their deletion, %s.\n", remedy)
 			}
+		case partition.AwaitsRestore:
+			suggest.printNextCommand(output, "restore --archive URL")
 		case partition.AwaitsResume:
 			suggest.printNextCommand(output, "rebuild resume")
 		case partition.State == stateDead:

@@ -47,7 +47,7 @@ func previewRecovery(o operation, partition *model.PartitionID, token *string) e
 		}
 		switch {
 		case found.State != stateDead:
-		case triage.IsBlockedByLocalErrors(diagnosis, found.Survivors) || found.AwaitsResume:
+		case triage.IsBlockedByLocalErrors(diagnosis, found.Survivors) || found.AwaitsResume || found.AwaitsRestore:
 			preview.Unrecovered = append(preview.Unrecovered, found.ID)
 		case point != nil && (len(found.Survivors) > 0 || point.Decree > 0 || slices.ContainsFunc(status.Nodes, acceptsCopies)):
 			preview.WouldRecover = append(preview.WouldRecover, api.Recovered{ID: found.ID, RecoveryPoint: *point})

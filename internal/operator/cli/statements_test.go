@@ -36,6 +36,19 @@ func TestLocalErrorsAreNoFailover(t *testing.T) {
 	require.NotContains(t, result.stdout, "no action")
 }
 
+func TestPartitionThatWaitsForARestoreOrForSpaceIsNoFailover(t *testing.T) {
+	waiting := newProvenPartition(3)
+	startFakeLeader(t, map[string]any{api.PathDiagnose: api.Diagnosis{
+		Partitions: []api.PartitionDiagnosis{waiting}, Conditions: []api.Condition{{Kind: api.ConditionRebuildHindered}},
+	}})
+	requireOutput(t, runCommandLine(t, "diagnose"), exitNotAllWell, "may wait until this ends")
+
+	waiting.AwaitsRestore = true
+	startFakeLeader(t, map[string]any{api.PathStatus: api.Status{}, api.PathDiagnose: api.Diagnosis{Partitions: []api.PartitionDiagnosis{waiting}}})
+	requireOutput(t, runCommandLine(t, "diagnose"), exitNotAllWell, "Repeat the restore")
+	requireOutput(t, runCommandLine(t, "recover", "--dry-run"), exitNotAllWell, "Would stay dead")
+}
+
 func TestRepeatedApprovalNamesTheNewReport(t *testing.T) {
 	startFakeLeader(t, map[string]any{api.PathApprove: api.Recovery{HasNewReport: true}, api.PathRecover: api.Recovery{}})
 	requireOutput(t, runCommandLine(t, "recover", "--partition", "1", "--accept-loss", "t"), exitNotAllWell, "An earlier request stored this approval")

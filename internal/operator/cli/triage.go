@@ -31,7 +31,7 @@ func printTriage(output io.Writer, summary *triage.Summary, suggest suggester) {
 	case len(summary.Causes) == 0:
 		fmt.Fprintln(output, "No partition is dead or damaged.")
 		return
-	case summary.BlockedCount == 0 && (summary.NeedsResume() || summary.NeedsRepair()):
+	case summary.BlockedCount == 0 && (summary.NeedsRestore() || summary.NeedsResume() || summary.NeedsRepair()):
 		fmt.Fprintf(output, "Not serving: %s.\n", formatCount(summary.ProvenCount, "partition"))
 		printCauses(output, summary.Causes)
 	case summary.BlockedCount == 0 && summary.ArchiveError != "":
@@ -40,6 +40,10 @@ func printTriage(output io.Writer, summary *triage.Summary, suggest suggester) {
 		if !summary.NeedsRecover {
 			return
 		}
+	case summary.BlockedCount == 0 && !summary.NeedsRecover && summary.CopyObstacle != "":
+		fmt.Fprintf(output, "Not serving: %s. Nothing is lost, but those that must copy data may wait until this ends:\n  %s\n",
+			formatCount(summary.ProvenCount, "partition"), summary.CopyObstacle)
+		return
 	case summary.BlockedCount == 0 && !summary.NeedsRecover:
 		fmt.Fprintf(output, "Failing over: %s. Nothing is lost, and no action is needed.\n", formatCount(summary.ProvenCount, "partition"))
 		return
@@ -93,6 +97,9 @@ func printNextCommands(output io.Writer, summary *triage.Summary, suggest sugges
 	}
 	if summary.MayNeedRebuild() {
 		printCommand("Before any approval, start the nodes that the forced rebuild did not hear, and repeat it", "meta rebuild")
+	}
+	if summary.NeedsRestore() {
+		printCommand("Repeat the restore, with its other options", "restore --archive URL")
 	}
 	if summary.NeedsResume() {
 		printCommand("Let the nodes copy from the archive", "rebuild resume")

@@ -45,7 +45,7 @@ func AdviseOnApproval(partition *api.PartitionDiagnosis) string {
 	case partition.IsSuspended:
 		return "start the nodes that the forced rebuild did not hear, and try `salvor meta rebuild` first"
 	case isCoveredByArchive(partition):
-		return "approve once `salvor archive verify` passes"
+		return "approve once `salvor archive verify` counts 0 damaged objects"
 	case len(donors) > 0:
 		return "wait for " + strings.Join(donors, " or ")
 	case ClassifyLoss(partition.Loss, partition.Survivors) >= ImpactLikelyNone:
@@ -89,7 +89,7 @@ func (s *Summary) AdviseOnWaiting() string {
 		sentences = append(sentences, fmt.Sprintf("Approvals that likely lose nothing: %d.", s.LikelyLosslessCount))
 	}
 	if s.ArchivedCount > 0 {
-		sentences = append(sentences, fmt.Sprintf("Approvals that lose nothing if `salvor archive verify` passes: %d.", s.ArchivedCount))
+		sentences = append(sentences, fmt.Sprintf("Approvals that lose nothing if `salvor archive verify` counts 0 damaged objects: %d.", s.ArchivedCount))
 	}
 	return strings.Join(sentences, " ")
 }

@@ -28,6 +28,7 @@ var (
 	causeSuperseded    = Cause{"may_be_superseded", recovery.VerdictUnproven, "complete, unless a node that is down has continued alone; a metadata quorum tells"}
 	causeLocalError    = Cause{"local_error", recovery.VerdictProven, "nothing is lost; a local error keeps every reachable copy from serving"}
 	causeAwaitsResume  = Cause{"awaits_resume", recovery.VerdictProven, "nothing is lost; they need the archive, and wait for `salvor rebuild resume`"}
+	causeAwaitsRestore = Cause{"awaits_restore", recovery.VerdictProven, "nothing is lost; they wait for the repetition of `salvor restore`"}
 	causeEmptyNoCopy   = Cause{"empty_no_copy", recovery.VerdictProven, "the partition is empty, and none of its nodes is up"}
 	causeAwaitsQuorum  = Cause{"awaits_quorum", recovery.VerdictProven, "nothing is lost; they return once the metadata service has a quorum"}
 	causeAwaitsRecover = Cause{"awaits_recover", recovery.VerdictProven, "nothing is lost; `salvor recover` returns them to service"}
@@ -38,7 +39,7 @@ var (
 var causesBySeverity = []Cause{
 	causeContradicted, causeLostBlock, causeDamagedEntry, causeApproved, causeSuspended, causeShortLog, causeMissingCopy, causeNoWitness,
 	causeLoneWitness, causeNoCopy, causeSuperseded, causeEmptyNoCopy, causeLocalError,
-	causeAwaitsResume, causeAwaitsQuorum, causeAwaitsRecover, causeFailingOver,
+	causeAwaitsRestore, causeAwaitsResume, causeAwaitsQuorum, causeAwaitsRecover, causeFailingOver,
 }
 
 // classifyPartition returns a partition's cause, and how many nodes of its WaitingFor must return to remove
@@ -52,6 +53,8 @@ func classifyPartition(partition *api.PartitionDiagnosis, isRecoveryManual bool)
 	}
 	hasVerifiedWitness := slices.ContainsFunc(partition.Survivors, func(s api.Survivor) bool { return s.Witness && s.TailVerified })
 	switch {
+	case partition.AwaitsRestore:
+		return causeAwaitsRestore, 0
 	case partition.Loss == nil && len(partition.Survivors) == 0 && len(partition.WaitingFor) > 0:
 		return causeEmptyNoCopy, 1
 	case partition.Loss == nil && len(partition.PendingBlocks) > 0:

@@ -70,7 +70,7 @@ func TestRangeFromMarksIsRankedByItsExactSize(t *testing.T) {
 	loss.BestCopy.Decree, loss.FirstDecree, loss.LastDecree, loss.LikelyLastDecree = 9, 10, 9, 9
 	loss.Tables = &api.TableVerification{State: string(recovery.TablesUnverified)}
 	partition := &api.PartitionDiagnosis{Loss: loss, WaitingFor: []string{"n1"}, Survivors: []api.Survivor{{Node: "archive"}}}
-	require.Contains(t, AdviseOnApproval(partition), "archive verify")
+	require.Contains(t, AdviseOnApproval(partition), "archive verify` counts 0 damaged")
 	loss.LastDecree, loss.LikelyLastDecree = 10, 10
 	require.Equal(t, "wait for n1", AdviseOnApproval(partition))
 }

@@ -44,6 +44,8 @@ type Summary struct {
 	Waits []api.PendingWait `json:"waits"`
 	// ArchiveError is the condition of one node that cannot read the archive, or empty.
 	ArchiveError string `json:"archive_error,omitempty"`
+	// CopyObstacle is a condition that can keep a proven partition from copying its data, or empty.
+	CopyObstacle string `json:"copy_obstacle,omitempty"`
 	// Provisional is that of the diagnosis.
 	Provisional bool `json:"provisional"`
 	// LacksQuorum is also set for the diagnosis of a leader that can commit nothing.
@@ -60,6 +62,9 @@ type CauseCount struct {
 func (s *Summary) hasCause(cause Cause) bool {
 	return slices.ContainsFunc(s.Causes, func(counted CauseCount) bool { return counted.Cause == cause })
 }
+
+// NeedsRestore reports whether the partitions wait for `salvor restore`.
+func (s *Summary) NeedsRestore() bool { return s.hasCause(causeAwaitsRestore) }
 
 // NeedsResume reports whether a partition waits for `salvor rebuild resume`.
 func (s *Summary) NeedsResume() bool { return s.hasCause(causeAwaitsResume) }
@@ -79,6 +84,11 @@ func Summarize(diagnosis *api.Diagnosis, nodes []api.NodeStatus, isRecoveryManua
 	summary := &Summary{Unresponsive: diagnosis.Unresponsive, Provisional: diagnosis.Provisional, LacksQuorum: diagnosis.LacksQuorum()}
 	if index := slices.IndexFunc(diagnosis.Conditions, func(c api.Condition) bool { return c.Kind == api.ConditionArchiveUnreadable }); index >= 0 {
 		summary.ArchiveError = diagnosis.Conditions[index].String()
+	}
+	if index := slices.IndexFunc(diagnosis.Conditions, func(c api.Condition) bool {
+		return c.Kind == api.ConditionDisksFull || c.Kind == api.ConditionRebuildHindered
+	}); index >= 0 {
+		summary.CopyObstacle = diagnosis.Conditions[index].String()
 	}
 	for _, cause := range causesBySeverity {
 		summary.Causes = append(summary.Causes, CauseCount{Cause: cause})

@@ -35,6 +35,7 @@ func TestNoPartitionServesBetweenTheRequestsOfARestore(t *testing.T) {
 		require.NoError(s.t, err)
 		require.False(s.t, target.Get(writes[0].Key).IsOK())
 		require.Equal(s.t, api.ConditionRestorePending, target.GetLeader().GetStatus().Conditions[0].Kind)
+		require.True(s.t, target.requireOnlyCause("awaits_restore").NeedsRestore())
 		_, err = target.Bootstrap()
 		require.ErrorIs(s.t, err, api.ErrRestorePending)
 

@@ -37,6 +37,7 @@ export function renderTriage(triage) {
   ]);
   const content = [createTable(["Count", "Verdict", "Cause", "Example"], rows)];
   if (triage.archive_error) content.push(createParagraph(`Partitions that need the archive wait until you repair the access to it. ${triage.archive_error}`));
+  if (triage.copy_obstacle) content.push(createParagraph(`Partitions that must copy data may wait until this ends: ${triage.copy_obstacle}`));
   if (triage.unverified.reports > 0) {
     content.push(createParagraph(`Loss reports with UNVERIFIED tables: ${formatCount(triage.unverified.reports)}. Keep the other disks.`));
   }
