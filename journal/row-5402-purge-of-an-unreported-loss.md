@@ -9,6 +9,7 @@ if each of its keys had been written since, although a later `RPUSH` replaces no
 
 **Fix.** From cluster version 5 on, the node lists such an item as `unreported`, and the purge keeps the partition's items. An item that arrives after the listing was never at risk: a purge deletes only the listed names.
 
-**Tests.** `TestItemOfAContradictionIsUnreportedUntilTheRecordHasIt` and `TestPurgeKeepsItemWhoseLossIsNotStoredYet`.
+**Tests.** `TestItemOfAContradictionIsUnreportedUntilTheRecordHasIt` and `TestPurgeKeepsItemWhoseLossIsNotStoredYet`. On real processes, with purges in a loop while the copy returned,
+3 of 114 listings had the item as `unreported`, and no purge deleted it. 76fac1a5 deleted nothing in one such run either, so only the simulation shows the deletion.
 
 **Cost.** One field in a message.

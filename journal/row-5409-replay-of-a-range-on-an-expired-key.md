@@ -8,6 +8,6 @@
 
 **Fix.** `SETRANGE` of an absent key is `undecidable`, unless its offset is 0. A merge may have erased the expired record, so the replay cannot ask for that.
 
-**Test.** `TestOnlyAnAssignmentSupersedesALostWrite`.
+**Test.** `TestOnlyAnAssignmentSupersedesALostWrite`. On real processes, 76fac1a5 leaves the zero bytes and exits with 0, and the fix lists the transaction.
 
 **Cost.** So is one that had created its key.

@@ -10,6 +10,6 @@ A process that had received only a part of the revocations also stored that part
 **Fix.** A process stores the file only once it has a revocation, so an empty list cannot replace an unreadable one. Until it has a complete list, it neither sends nor stores any.
 It reads the file again every second, so that a passing error, or an operator who deletes the file, ends the refusal.
 
-**Test.** `TestProcessWithUnreadableRevocationsEndsNoRefusalOfAnother`. On real processes, five with zeroed files accepted a revoked operator, and now refuse everybody until the sixth has started.
+**Test.** `TestProcessWithUnreadableRevocationsEndsNoRefusalOfAnother`, which fails if an empty list ends the refusal, or if a partial one is sent or stored. On real processes, five with zeroed files accepted a revoked operator, and now refuse everybody until the sixth has started.
 
 **Cost.** If no process has readable revocations, the operator must delete one file and repeat each `revoke`.
