@@ -29,6 +29,8 @@ func (r *runner) executeImport(write *Write, response *wire.Response) bool {
 		r.view.Fail(errApprovedLoss)
 	}
 	r.view.KeepsDeleted = batch.AfterLoss == model.LossKeepDeleted && r.source.GetLossMark() != 0
+	// With any other policy the key would be absent after a lost delete, whether the replay precedes the import or follows it.
+	r.view.ConfirmsExisting = batch.AfterLoss == model.LossRecreateDeleted && !write.omitsConfirmations
 	if r.view.OpenKey(write.Entry.Key); r.view.GetError() != nil {
 		return false
 	}

@@ -391,6 +391,8 @@ func (r *replayRun) checkChange(change *command.Change, isCounter bool) model.Re
 		return model.ReplayCreatedCollection
 	case isChanged && change.Effect == command.EffectAssignment && r.hasInheritedValue(key, change):
 		return model.ReplayInheritedValue
+	case r.hasEmptiedKey(change) && !key.isUnchanged && key.Inheritance.Expiry.HasFlag(model.AssignmentIsModified):
+		return model.ReplayInheritedValue // A later write may have been skipped because the key exists.
 	case (isWholeKey || r.hasEmptiedKey(change)) && !key.isUnchanged &&
 		(r.lacksLostExpiry(key) || key.Inheritance.Value.HasFlag(model.AssignmentFollowsExpiry)):
 		return model.ReplayInheritedExpiry

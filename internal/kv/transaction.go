@@ -102,9 +102,13 @@ func (m *Machine) evaluateTransaction(write *Write, wait ExpiryWait, result *Res
 		return refuseTransaction(result, wire.StatusInvalid, err.Error())
 	case !isExecuted:
 		return OutcomeUnchanged
-	default:
-		return run.finishTransaction(write, result)
 	}
+	outcome := run.finishTransaction(write, result)
+	if outcome == OutcomeRefused && run.view.ConfirmsExisting {
+		write.omitsConfirmations, *result = true, Result{}
+		return m.evaluateTransaction(write, wait, result)
+	}
+	return outcome
 }
 
 // executeWithRecovery turns a panic into the failure of the run, which has stored nothing. The client's retries would otherwise

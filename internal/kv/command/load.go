@@ -83,7 +83,10 @@ func runLoad(c *call) {
 	switch tag := key.GetImportTag(); {
 	case !exists(key) && c.transaction.HasExpired(attributes.ExpiresAt):
 		reply = replyExpired
-	case key.MustStayDeleted(), attributes.Tag == 0 && tag == 0 && exists(key), attributes.Tag != 0 && (attributes.Tag != tag || key.GetType() != attributes.Type):
+	case attributes.Tag == 0 && tag == 0 && exists(key):
+		key.ConfirmSkippedImport()
+		reply = replyExisting
+	case key.MustStayDeleted(), attributes.Tag != 0 && (attributes.Tag != tag || key.GetType() != attributes.Type):
 		reply = replyExisting
 	case attributes.Type == model.TypeString:
 		key.SetString(items[0], attributes.ExpiresAt)

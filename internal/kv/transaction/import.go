@@ -42,6 +42,13 @@ func (k *Key) MustStayDeleted() bool {
 	return k.transaction.KeepsDeleted && k.record.IsRemoved
 }
 
+// ConfirmSkippedImport records that an import has skipped the key because it exists.
+func (k *Key) ConfirmSkippedImport() {
+	if k.transaction.ConfirmsExisting {
+		k.ConfirmCondition(true)
+	}
+}
+
 // HasExpired reports whether a key with expiresAt, which is 0 for none, is certainly absent.
 func (t *Transaction) HasExpired(expiresAt model.ClusterTime) bool {
 	return expiresAt != 0 && t.source.HasPassed(expiresAt)

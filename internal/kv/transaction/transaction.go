@@ -95,7 +95,9 @@ type Transaction struct {
 	Seed uint64
 	// KeepsDeleted makes an import omit the keys with Record.IsRemoved. Reset clears it.
 	KeepsDeleted bool
-	source       Source
+	// ConfirmsExisting makes an import store each key that it skips, like Key.ConfirmCondition. Reset clears it.
+	ConfirmsExisting bool
+	source           Source
 	// decree is that of the entry, if the run makes one.
 	decree model.Decree
 	keys   []*Key

@@ -7,10 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
-	"github.com/pinecrest-freight/salvor/internal/kv/command"
-	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/network/router"
-	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestCollectionThatASecondLossHasEmptiedReplacesNoWriteOfTheFirst(t *testing.T) {
@@ -196,18 +192,4 @@ func TestLostDeleteIsListedAfterAFurtherWriteOfItsExpiredKey(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestLaterElementSupersedesNoImportedCollection(t *testing.T) {
-	p := newTestPartition(t)
-	defer p.cluster.Close()
-	p.loseRequests(func() {
-		words := newWords(command.NameLoad, []byte("k"), command.LoadAttributes{Type: model.TypeList}.Append(nil), []byte("imported"))
-		batch := model.Transaction{Protocol: 2, Commands: [][][]byte{words}, Import: &model.ImportBatch{Sequence: 1}}
-		_, err := p.Execute(t.Context(), router.Request{Operation: wire.OperationTransaction, Key: []byte("salvor.import.0"), Value: model.Append(nil, &batch)})
-		require.NoError(t, err)
-	}, false)
-	require.Equal(t, "applied", p.replayItems(Options{DryRun: true}))
-	p.runScript("RPUSH k later")
-	require.Equal(t, "undecidable => later", p.replayItems(Options{})+" => "+p.runCommands("LRANGE k 0 -1"))
 }

@@ -142,3 +142,15 @@
   replacement: 'false'
   package: operator/replay
   test: TestLaterElementSupersedesNoImportedCollection
+- name: skipped_import_is_stored
+  file: kv/command/load.go
+  text: 'key.ConfirmSkippedImport()'
+  replacement: ''
+  package: operator/replay
+  test: TestReplayUndoesNoImportThatALostRemovalHasSkipped
+- name: batch_omits_skipped_keys_that_exceed_its_entry
+  file: kv/transaction.go
+  text: 'outcome == OutcomeRefused && run.view.ConfirmsExisting'
+  replacement: 'false'
+  package: operator/replay
+  test: TestImportWhoseSkippedValuesExceedAnEntry

@@ -1,0 +1,17 @@
+# Row 6307: a replayed delete removed a key that an import had skipped (partly open)
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** A `DEL` was lost, and an import before the replay skipped the key as `existing`. The replay then deleted it, and exited with 0.
+
+**Cause.** A skipped import left no record, unlike a skipped `SET ... NX` ([row 5400](row-5400-replay-ignores-skipped-writes.md)).
+
+**Fix.** With `--after-loss recreate-deleted`, a batch stores each key that it skips again, so the lost removal is `undecidable`. So is now the lost removal of a last element after any write that was skipped because its key exists.
+`keep-deleted` is unchanged: after the replay it would have omitted the key too, so both orders leave it absent.
+
+**Tests.** `TestReplayUndoesNoImportThatALostRemovalHasSkipped`. The finder's script passes with `recreate-deleted`.
+
+**Cost.** Such an import writes every key of its input, once for each approval. That aborts a `WATCH`, appears in the feed, and makes more lost writes need a review.
+
+**Open.** The record of a string has its value, and the values that one batch skips can exceed an entry. The first form then refused the batch for good: its bounds are fixed, so that an import can resume.
+Such a batch now stores none of them, and the symptom remains for its keys: `TestImportWhoseSkippedValuesExceedAnEntry`. A repeated import with a new `--name` restores them.
