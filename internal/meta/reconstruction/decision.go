@@ -99,7 +99,7 @@ func (e *evidence) decide(epoch model.ServiceEpoch) (*Decision, error) {
 func (e *evidence) proveNewestLog() proof {
 	result := e.proveLog(e.getSnapshotEpoch(), func(held *disk, lineage *model.Lineage) bool {
 		_, found := held.findContradiction(lineage)
-		return found || held.hasAppliedBeyond(lineage)
+		return found || held.hasAppliedBeyond(lineage) || held.hasUnheldRecord(lineage)
 	})
 	if result.problem == "" && !e.mayKeep(&result.state.Lineage) {
 		result.problem = api.ProblemOtherBranch

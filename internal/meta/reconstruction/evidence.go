@@ -106,6 +106,14 @@ func (d *disk) hasAppliedBeyond(lineage *model.Lineage) bool {
 	return d.hasCopy() && d.Newest.Epoch == lineage.GetEpoch() && !lineage.Contains(d.Newest) && own.Contains(lineage.GetEnd())
 }
 
+// hasUnheldRecord reports whether the disk has changed a copy under a later epoch than that of lineage, of which no disk holds
+// the log. A proof of lineage would replace the generation of each such disk, and so could leave a partition without any copy.
+func (d *disk) hasUnheldRecord(lineage *model.Lineage) bool {
+	return d.hasCopy() && slices.ContainsFunc(d.Records, func(record *model.Record) bool {
+		return record.Revision.Epoch.IsAfter(lineage.GetEpoch()) && !record.IsSuspended() && !lineage.ContainsCopy(record)
+	})
+}
+
 // hasCopy reports whether a record of the disk names a copy on it that is not retired.
 func (d *disk) hasCopy() bool {
 	node, isKnown := d.Definition.FindNode(d.name)
