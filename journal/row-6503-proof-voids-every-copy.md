@@ -12,4 +12,4 @@ A suspended record changes no copy, so an abandoned forced rebuild is unaffected
 
 **Test.** `TestRecordOfAnUnheldEpochPreventsAProof`. Only the simulation has shown the case: it needs two rollbacks within the fault.
 
-**Cost.** One such disk now prevents a proof that the other witnesses could have used, as in [row 2601](row-2601-intact-disk-stays-a-witness.md). `--keep` with another node, or stopping that one, permits it.
+**Cost.** One such disk now prevents a proof that the other witnesses could have used, as in [row 2601](row-2601-intact-disk-stays-a-witness.md).

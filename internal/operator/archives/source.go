@@ -19,7 +19,8 @@ type Source struct {
 	// fallback also uses void checkpoints, as the nodes of a restored cluster do.
 	fallback *archive.Archive
 	// CheckRemoval, unless it is nil, is called after the scan of Verify and before its first deletion. An error prevents them all.
-	CheckRemoval func() error
+	// It gets the sorted partitions of which the deleted objects may have data.
+	CheckRemoval func([]model.PartitionID) error
 }
 
 // Selection picks one of the clusters in a store.

@@ -77,7 +77,7 @@ func (s *Source) Verify(removesDamaged bool) (*Verification, error) {
 	}
 	if slices.Sort(damaged); removesDamaged && len(damaged) > 0 {
 		if s.CheckRemoval != nil {
-			if err := s.CheckRemoval(); err != nil {
+			if err := s.CheckRemoval(s.listAffectedPartitions(damaged)); err != nil {
 				return nil, err
 			}
 		}
@@ -90,4 +90,19 @@ func (s *Source) Verify(removesDamaged bool) (*Verification, error) {
 	survey, err := s.readSurvey(len(found.Problems) > 0)
 	result.Gaps = survey.Gaps
 	return result, err
+}
+
+// listAffectedPartitions returns the sorted partitions of which the named objects may have data. A batch can have that of any.
+func (s *Source) listAffectedPartitions(names []string) (partitions []model.PartitionID) {
+	isAffected, affectsAll := map[model.PartitionID]bool{}, false
+	for _, name := range names {
+		partition, isFound := s.archive.FindPartition(name)
+		isAffected[partition], affectsAll = true, affectsAll || !isFound
+	}
+	for partition := range model.PartitionID(s.PartitionCount) {
+		if affectsAll || isAffected[partition] {
+			partitions = append(partitions, partition)
+		}
+	}
+	return partitions
 }

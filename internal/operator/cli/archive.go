@@ -67,7 +67,7 @@ func newSourceCommand(command *cobra.Command, run func(report *api.Archive, open
 		return run(report, func() (*archives.Source, error) {
 			source, err := openSource(command, report.URL, archives.Selection{Name: report.Cluster})
 			if err == nil {
-				source.CheckRemoval = func() error { return checkRemovalIsSafe(o) } // The scan can take hours.
+				source.CheckRemoval = func(partitions []model.PartitionID) error { return checkTablesBeforeRemoval(o, partitions) }
 			}
 			return source, err
 		})
@@ -105,6 +105,25 @@ func checkRemovalIsSafe(o operation) error {
 			removeDamagedFlag, formatCount(len(diagnosis.Partitions), "partition"))
 	}
 	return err
+}
+
+// removalCheckTimeout bounds the wait for the nodes to read their tables.
+const removalCheckTimeout = 24 * time.Hour
+
+// checkTablesBeforeRemoval has the tables of partitions read, since they may have a bad block that no read has met. It then
+// repeats checkRemovalIsSafe, because that and the scan can take hours.
+func checkTablesBeforeRemoval(o operation, partitions []model.PartitionID) error {
+	diagnosis, err := waitForTableCheck(o, partitions, time.Now().Add(removalCheckTimeout))
+	if err != nil {
+		return err
+	} else if err := checkRemovalIsSafe(o); err != nil {
+		return err
+	}
+	if unread := diagnosis.ListUnreadPartitions(partitions); len(unread) > 0 {
+		return fmt.Errorf("--%s needs every partition writable and intact, and no node has read the tables of %s (%s); run `salvor diagnose`, and finish any upgrade",
+			removeDamagedFlag, formatCount(len(unread), "partition"), formatList(unread, maxListedNames))
+	}
+	return nil
 }
 
 // archiveStatus has no Archive without a cluster, and no Survey with a StoreError.

@@ -32,8 +32,10 @@ func TestRemovalOfDamagedObjectsChecksThePartitionsAfterTheScan(t *testing.T) {
 		countsBefore, countsAfter api.PartitionCounts
 		diagnosed                 []api.PartitionDiagnosis
 		isRemovalExpected         bool
+		hasUnreadTables           bool
 	}{
 		"healthy":               {countsBefore: healthy, countsAfter: healthy, isRemovalExpected: true},
+		"unread tables":         {countsBefore: healthy, countsAfter: healthy, hasUnreadTables: true},
 		"dead":                  {countsBefore: dead, countsAfter: dead},
 		"dead after the scan":   {countsBefore: healthy, countsAfter: dead},
 		"unreported lost block": {countsBefore: healthy, countsAfter: healthy, diagnosed: []api.PartitionDiagnosis{{State: "healthy"}}},
@@ -47,9 +49,14 @@ func TestRemovalOfDamagedObjectsChecksThePartitionsAfterTheScan(t *testing.T) {
 				counts = variant.countsAfter
 				return status
 			}
-			startFakeLeader(t, map[string]any{
-				api.PathArchive: report, api.PathStatus: getStatus, api.PathDiagnose: api.Diagnosis{Partitions: variant.diagnosed},
-			})
+			diagnose := func(request api.Request) any {
+				check := &api.TableCheck{Covered: request.CheckedPartitions}
+				if variant.hasUnreadTables {
+					check.Covered = nil
+				}
+				return api.Diagnosis{Partitions: variant.diagnosed, TableCheck: check}
+			}
+			startFakeLeader(t, map[string]any{api.PathArchive: report, api.PathStatus: getStatus, api.PathDiagnose: diagnose})
 			result := runCommandLine(t, "archive", "verify", "--remove-damaged")
 			if variant.isRemovalExpected {
 				require.NoFileExists(t, corruptPath, result.stderr)

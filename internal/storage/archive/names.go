@@ -145,3 +145,9 @@ func isValidName[Key objectKey](name string) bool {
 func isPartitionObject(name string) bool {
 	return isValidName[recordKey](name) || isValidName[segmentKey](name) || isValidName[checkpointKey](name) || isValidName[tableKey](name)
 }
+
+// FindPartition returns the partition in whose directory the named object is.
+func (a *Archive) FindPartition(name string) (partition model.PartitionID, isFound bool) {
+	_, err := fmt.Sscanf(strings.TrimPrefix(name, a.cluster), "/partitions/%d/", &partition)
+	return partition, err == nil
+}
