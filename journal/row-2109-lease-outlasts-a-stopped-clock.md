@@ -41,3 +41,22 @@ Three nodes on one machine, without TLS, at a load average of about 100 on 32 co
 The last row is inherent in that path: a read without a lease must follow the commit of its key's last entry, which a lone reader may already show.
 The attempt was not kept. It makes every slow disk or backup, which are faults of the model, stall reads, to exclude one that is outside it.
 It was also incomplete: a lone reader has no backups, and would need a round trip to the metadata leader for each read.
+
+## The attempt without the barrier
+
+A second attempt confirmed each read of a primary with its backups, but under a lease did not wait for the commit of the key's last entry. A backup echoes a check without a sync.
+One run each on three real nodes with a lease of 1.2 s, at a load average of about 300:
+
+| Measure | With the lease | Without the barrier | With it |
+| --- | --- | --- | --- |
+| Median read of a key that eight clients write, with syncs of 100 ms | 1.1 ms | 3.3 ms | 391 ms |
+| Slowest read while one backup is paused | 31 ms | 992 ms | 1,205 ms |
+| Reads that four clients complete in 15 s, beside writes of 1 MiB, with backups on links of 2 MB/s | 2,207 | 139 | 120 |
+
+No broken promise was found: the random schedules passed, and on real processes 2 of 9 nodes still served all reads without a confirmation quorum. It was not kept, for these reasons:
+
+- It does not end the stale reads. `TestPrimaryWhoseClocksHaveAllStopped` passed, but `TestLoneReaderWhoseClocksHaveAllStopped` still showed one. And a primary whose lease only seems valid needs the barrier too.
+- Six tests require that a read under a lease needs no backup: `TestIncident33EveryEarlierLeaseIsWaitedOut`, `TestReadSeesNoUncommittedWrite`, `TestRequestsIndexALongLogInSeveralIterations`,
+  `TestBurstOfTransactionsYieldsTheEventLoop`, `TestWriteThatWouldTimeOutInTheQueueIsRefusedAtOnce` and `FuzzHandleRequests`.
+
+A whole fix needs the barrier, and a round trip to the metadata leader for each read of a lone reader. That last part was not built.

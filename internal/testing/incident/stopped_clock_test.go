@@ -20,6 +20,11 @@ func (s *scenario) readAfterStoppedClocks(stopsWallClock bool) (isStale bool) {
 	s.Isolate(s.a.Address())
 	s.waitForWriteSet(s.b, s.c)
 	s.putKey(former.Key)
+	return s.resumeAndRead(former, pausedAt, stopsWallClock)
+}
+
+// resumeAndRead resumes node a with the clocks that it had at pausedAt, and reports whether it serves the value of former.
+func (s *scenario) resumeAndRead(former *sim.Call, pausedAt time.Duration, stopsWallClock bool) bool {
 	if s.a.StopMonotonicClock(s.Now() - pausedAt); stopsWallClock {
 		s.a.ShiftWallClock(pausedAt - s.Now())
 	}
@@ -46,6 +51,22 @@ func TestLeaseEndsByTheMonotonicClockIfTheWallClockHasGoneBack(t *testing.T) {
 func TestPrimaryWhoseClocksHaveAllStopped(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		knownbug.ExpectSymptom(s.t, 2109, s.readAfterStoppedClocks(true), "the former primary has served an overwritten value")
+	})
+}
+
+func TestLoneReaderWhoseClocksHaveAllStopped(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.LeaveFaultModel()
+		former := s.writeKey()
+		s.stopNodes(s.b, s.c)
+		s.waitForReader(s.a)
+		pausedAt := s.Now()
+		s.a.Pause()
+		s.Isolate(s.a.Address())
+		s.startNodes(s.b, s.c)
+		s.waitForWriteSet(s.b, s.c)
+		s.putKey(former.Key)
+		knownbug.ExpectSymptom(s.t, 2109, s.resumeAndRead(former, pausedAt, true), "the former lone reader has served an overwritten value")
 	})
 }
 
