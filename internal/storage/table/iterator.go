@@ -26,6 +26,8 @@ type source struct {
 	// key is the bound at which the source starts until the source is positioned.
 	positioned bool
 	record
+	// uncountedSize is the size of record until the iterator reaches its key.
+	uncountedSize int
 
 	cursor *cursor
 }
@@ -41,7 +43,8 @@ type mergingIterator struct {
 	sources    sourceHeap
 	hasLastKey bool
 	lastKey    []byte
-	// readCount and readSize cover the records of all sources so far, also those that newer ones replace.
+	// readCount and readSize cover the records of all sources so far, also those that newer ones replace. readSize omits those that the
+	// sources have read ahead: each page would count them again, and a large one would end every page before it at the first key.
 	readCount, readSize int
 }
 
@@ -112,6 +115,7 @@ func (it *mergingIterator) addEntries(entries []*record, start string) {
 func (it *mergingIterator) findNext() (*source, error) {
 	for len(it.sources) > 0 {
 		top := it.sources[0]
+		it.readSize, top.uncountedSize = it.readSize+top.uncountedSize, 0
 		if top.positioned && (!it.hasLastKey || !bytes.Equal(top.key, it.lastKey)) {
 			isHidden, err := it.isHidden(top)
 			if err != nil {
@@ -126,7 +130,7 @@ func (it *mergingIterator) findNext() (*source, error) {
 			return nil, err
 		}
 		if valid {
-			top.positioned, it.readCount, it.readSize = true, it.readCount+1, it.readSize+len(top.key)+len(top.value)
+			top.positioned, it.readCount, top.uncountedSize = true, it.readCount+1, len(top.key)+len(top.value)
 			heap.Fix(&it.sources, 0)
 		} else {
 			top.close()

@@ -100,3 +100,9 @@
   replacement: 'known.manifest.Files'
   package: testing/incident
   test: TestReturningCopyMovesOnlyMissedBytesAfterManyFailovers
+- name: page_omits_the_size_of_records_ahead
+  file: storage/table/iterator.go
+  text: 'it.readCount, top.uncountedSize = true, it.readCount+1, len(top.key)+len(top.value)'
+  replacement: 'it.readCount, it.readSize = true, it.readCount+1, it.readSize+len(top.key)+len(top.value)'
+  package: storage/table
+  test: TestLargeValueAheadDoesNotShortenAPage
