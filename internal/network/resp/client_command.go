@@ -42,7 +42,11 @@ func getClientName(c *connection, _ [][]byte) (any, error) {
 func setLibraryLabel(c *connection, arguments [][]byte) (any, error) {
 	switch {
 	case isKeyword(arguments[0], "LIB-NAME"):
-		return simpleOK, setLabel(&c.labels.libraryName, arguments[1])
+		err := setLabel(&c.labels.libraryName, arguments[1])
+		if c.isRedisPy() { // A health check can end its handshake before its request for notifications.
+			c.server.slotNotifier.removeSubscriber(c.pipeline)
+		}
+		return simpleOK, err
 	case isKeyword(arguments[0], "LIB-VER"):
 		return simpleOK, setLabel(&c.labels.libraryVersion, arguments[1])
 	}

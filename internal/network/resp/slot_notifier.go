@@ -37,6 +37,7 @@ type slotNotifier struct {
 func setSlotNotifications(c *connection, arguments [][]byte) (any, error) {
 	switch {
 	case isKeyword(arguments[0], "OFF"):
+		c.handshake.defersSubscription = false
 		c.server.slotNotifier.removeSubscriber(c.pipeline)
 	case !isKeyword(arguments[0], "ON"):
 		return nil, fmt.Errorf("ERR expected ON or OFF, found '%s'", quoteInput(arguments[0]))
@@ -44,11 +45,23 @@ func setSlotNotifications(c *connection, arguments [][]byte) (any, error) {
 		return nil, errors.New("ERR notifications need RESP3: send HELLO 3 first")
 	default:
 		c.hasRequestedNotifications = true
-		c.server.router.Start()
-		c.server.slotNotifier.startOnce.Do(func() { go c.server.followSlots(c.server.readTopology(routedConnectivity)) })
-		c.server.slotNotifier.addSubscriber(c.pipeline)
+		// redis-py sends this request, with an endpoint type, before its library name.
+		c.handshake.defersSubscription = !c.handshake.hasEnded && !c.handshake.isLowerCase && c.labels.libraryName == "" && len(arguments) > 1
+		if !c.handshake.defersSubscription {
+			c.subscribeToSlots()
+		}
 	}
 	return simpleOK, nil
+}
+
+// subscribeToSlots omits redis-py, whose cluster client deadlocks if threads read pushes while another one asks for the slots.
+func (c *connection) subscribeToSlots() {
+	if c.isRedisPy() {
+		return
+	}
+	c.server.router.Start()
+	c.server.slotNotifier.startOnce.Do(func() { go c.server.followSlots(c.server.readTopology(routedConnectivity)) })
+	c.server.slotNotifier.addSubscriber(c.pipeline)
 }
 
 func (n *slotNotifier) addSubscriber(subscriber *pipeline) {

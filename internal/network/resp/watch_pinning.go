@@ -15,26 +15,6 @@ var errUnpinnedWatch = errors.New("ERR WATCH is refused, because this connection
 	"which can send EXEC to another node, without the watch; watch on a standalone client, and give it a connection name that ends with '" +
 	standaloneSuffix + "'")
 
-// handshake describes the first commands of a connection, which identify a library that sends no name.
-type handshake struct {
-	hasEnded, isLowerCase bool
-	// endsWithReadyCheck means that the first command after the setup was the lower-case INFO of ioredis.
-	endsWithReadyCheck bool
-}
-
-// noteHandshakeCommand takes a command of spec, with its name as sent and argumentCount further arguments.
-func (s *session) noteHandshakeCommand(spec *commandSpec, name []byte, argumentCount int) {
-	if s.handshake.hasEnded {
-		return
-	}
-	switch spec.name {
-	case "HELLO", "AUTH", "SELECT", "CLIENT", "READONLY":
-		s.handshake.isLowerCase = s.hasLowerCaseCommand
-	default:
-		s.handshake.hasEnded, s.handshake.endsWithReadyCheck = true, string(name) == "info" && argumentCount == 0
-	}
-}
-
 // mayBypassWatch reports whether the handshake may be that of a cluster client that can send EXEC on another connection than WATCH.
 //
 // That of ioredis chooses the connection by its current slots, and never asks for notifications. That of node-redis moves a

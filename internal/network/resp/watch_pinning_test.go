@@ -16,10 +16,14 @@ func (f *fixture) dialWithHandshake(handshake string) *rawClient {
 		client.sendInput("%s", encodeCommand(strings.Fields(command)...))
 	}
 	client.sendInput("PING end-of-handshake\n")
-	for client.readReplyLine() != "end-of-handshake\r\n" {
-		continue
-	}
+	client.skipThroughLine("end-of-handshake")
 	return client
+}
+
+func (c *rawClient) skipThroughLine(last string) {
+	for line := ""; line != last+"\r\n"; {
+		line = c.readReplyLine()
+	}
 }
 
 func (c *rawClient) readReplyLine() string {

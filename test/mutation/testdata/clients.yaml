@@ -160,3 +160,9 @@
   replacement: 'minSymptomCount = 1'
   package: meta/detector
   test: TestOnlyFrequentDelaysKeepASlowNodeImpaired
+- name: redis_py_gets_no_push
+  file: network/resp/slot_notifier.go
+  text: 'if c.isRedisPy() {'
+  replacement: 'if false {'
+  package: network/resp
+  test: TestRedisPyGetsNoPushEvenDuringItsHandshake
