@@ -13,7 +13,10 @@ All three cases now pass on real processes, with certificates of 10 s.
 **Rejected:** closing the connections between processes too. `init` issues all certificates in the same second, so their expiry would end all service at once,
 whereas open connections leave time for a renewal.
 
-**Open (5505):** a node with an expired certificate keeps its roles, although it accepts no new connection. `status` warns for 30 days before, and has an alarm after.
-No fix was built. It needs a cause of impairment that spares the nodes when all of them expire together.
+**A node (5505)** with an expired certificate kept its primaries, which no new Go client could reach. It now counts as an unfit primary, so the ordinary handoff moves them, and returns them after the renewal.
+It stays a backup while its links are open. A successor needs new connections, so a partition moves only if two of its live copies have certificates that last another minute.
+Nothing moves when all expire together, nor when only the first of them is renewed. An impairment was rejected, since it would also have dropped working backups.
+The tests are `TestNodeWithAnExpiredCertificateLosesItsPrimaries` and `TestPrimaryWithAnExpiredCertificateStaysWithoutTwoValidOnes`.
 
 **Cost.** A Go client that has not renewed stops at the expiry, not at its next reconnection.
+A partition that has moved continues with two members if its new primary has no open link to the expired node.

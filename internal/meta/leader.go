@@ -177,6 +177,9 @@ func (l *Leader) tick() {
 	l.AcceptTrustedTime(l.clock.GetTrustedTime(), l.Now())
 	l.nodes.ExpireSessions()
 	l.nodes.UpdateImpairments(l.partitions.IsRecoveringMany(), l.scheduler.GetThroughput)
+	for _, node := range l.members.UpdateNodeCertificates(len(l.nodes.ListSessions())) {
+		l.PlanPartitions(l.nodes.GetSession(node).ListPartitions())
+	}
 	l.scheduler.UpdateDemand()
 	l.definitions.ExpireFormerPeriods()
 	l.commits.MaintainRoster()
@@ -251,6 +254,7 @@ func (l *Leader) newPlanner() *planner.Planner {
 	return &planner.Planner{Cluster: planner.Cluster{
 		Clock: l.Driver, GetCorrectedWallTime: l.clock.GetCorrectedWallTime, State: l.State, StartedAt: l.StartedAt, GetBallotBase: l.GetBallotBase,
 		IsImpaired: l.nodes.IsImpaired, IsCutOff: l.nodes.IsCutOff, IsFarEnd: l.nodes.IsFarEnd,
+		HasExpiredCertificate: l.members.HasExpiredCertificate, HasLastingCertificate: l.members.HasLastingCertificate,
 		CanStoreEntries: l.nodes.CanStoreEntries, MayBePrimary: l.nodes.MayBePrimary,
 		LacksCopy: l.scheduler.LacksCopy, IsNewCopy: l.scheduler.IsNewCopy, ListUnheardHolders: l.marks.ListUnheardHolders,
 		MayMissMark: l.marks.MayMissMark, IsMarkReached: l.marks.IsReached, FindMarkFenceTime: l.marks.FindFenceTime,

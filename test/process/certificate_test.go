@@ -9,7 +9,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
 )
 
@@ -24,7 +23,7 @@ func TestLeaderWithAnExpiredCertificateResigns(t *testing.T) {
 	c.waitForStatus(func(status *api.Status) bool { return !status.Provisional && status.Leader != leader })
 }
 
-func TestNodeWithAnExpiredCertificateLosesItsRoles(t *testing.T) {
+func TestLeaderKnowsTheExpiredCertificateOfANode(t *testing.T) {
 	t.Parallel()
 	c := createCluster(t, local.Options{Nodes: 3, Metas: 1, Partitions: 3, Foreground: true, TLS: true})
 	require.NoError(t, c.Up(c.newContext()))
@@ -33,6 +32,5 @@ func TestNodeWithAnExpiredCertificateLosesItsRoles(t *testing.T) {
 	hasCondition := func(status *api.Status, kind api.ConditionKind) bool {
 		return slices.ContainsFunc(status.Conditions, func(condition api.Condition) bool { return condition.Kind == kind && condition.Subject == "n0" })
 	}
-	status := c.waitForStatus(func(status *api.Status) bool { return hasCondition(status, api.ConditionCertificateExpired) })
-	knownbug.ExpectSymptom(t, 5505, !hasCondition(status, api.ConditionNodeImpaired), "a node that accepts no new connection keeps its roles")
+	c.waitForStatus(func(status *api.Status) bool { return hasCondition(status, api.ConditionCertificateExpired) })
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
 	"github.com/pinecrest-freight/salvor/internal/meta/report"
+	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
 // MemberSilenceTimeout is the silence after which a metadata member counts as down. A leader sends each member a request
@@ -23,11 +24,12 @@ const memberLagTimeout = 10 * time.Second
 // Monitor is the leader's verdict on the contents of a Registry.
 type Monitor struct {
 	*leadership.View
-	registry *Registry
+	registry         *Registry
+	nodeCertificates map[model.NodeID]certificateState
 }
 
 func NewMonitor(view *leadership.View, registry *Registry) *Monitor {
-	return &Monitor{View: view, registry: registry}
+	return &Monitor{View: view, registry: registry, nodeCertificates: map[model.NodeID]certificateState{}}
 }
 
 func (m *Monitor) isMemberLagging(name string) bool {

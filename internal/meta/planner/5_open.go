@@ -96,12 +96,12 @@ func (p *Planner) comparePrimaries(record *model.Record, a, b *model.Copy) int {
 	findIndex := func(node model.NodeID) int {
 		return slices.IndexFunc(record.Copies, func(holder model.Copy) bool { return holder.Node == node })
 	}
-	return cmp.Or(p.rankPrimary(a)-p.rankPrimary(b), findIndex(a.Node)-findIndex(b.Node))
+	return cmp.Or(p.rankPrimary(record, a)-p.rankPrimary(record, b), findIndex(a.Node)-findIndex(b.Node))
 }
 
 // rankPrimary is lower for a better primary. The lone reader comes first, because then no lease has to end.
 // Each member that a handoff counts on must rank before the primary that it replaces, or that would be chosen again without end.
-func (p *Planner) rankPrimary(holder *model.Copy) int {
+func (p *Planner) rankPrimary(record *model.Record, holder *model.Copy) int {
 	switch {
 	case p.IsCutOff(holder.Node):
 		return 5
@@ -109,7 +109,7 @@ func (p *Planner) rankPrimary(holder *model.Copy) int {
 		return 4
 	case p.IsDraining(holder.Node):
 		return 3
-	case !p.isFitPrimary(holder.Node):
+	case !p.isFitPrimary(record, holder.Node):
 		return 2
 	case holder.Role == model.RoleReader:
 		return 0

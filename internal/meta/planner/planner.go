@@ -38,6 +38,8 @@ type Cluster struct {
 
 	IsLive, IsImpaired, IsCutOff, IsFarEnd, HasLocalError, CanStoreEntries, MayBePrimary, IsDraining func(model.NodeID) bool
 
+	HasExpiredCertificate, HasLastingCertificate func(model.NodeID) bool
+
 	IsRecoveringMany, MayRecordDeletion func() bool
 	// MustKeepReserve reports whether a node must leave the write sets that can continue without it.
 	MustKeepReserve func(model.NodeID) bool

@@ -71,14 +71,25 @@ func (p *Planner) planEviction(record *model.Record, primary *model.Copy) bool {
 }
 
 // isFitPrimary reports whether node should serve clients, and those of every other node can reach it.
-func (p *Planner) isFitPrimary(node model.NodeID) bool {
-	return p.MayBePrimary(node) && !p.IsFarEnd(node)
+func (p *Planner) isFitPrimary(record *model.Record, node model.NodeID) bool {
+	return p.MayBePrimary(node) && !p.IsFarEnd(node) && (!p.HasExpiredCertificate(node) || p.countConnectableCopies(record) < 2)
+}
+
+// countConnectableCopies counts the live copies whose nodes can open new connections. With fewer than two, a handoff could end
+// the writes that a primary with an expired certificate still commits over its open ones.
+func (p *Planner) countConnectableCopies(record *model.Record) (count int) {
+	for _, holder := range record.Copies {
+		if p.IsLive(holder.Node) && p.HasLastingCertificate(holder.Node) {
+			count++
+		}
+	}
+	return count
 }
 
 // planFarEndHandoff makes a backup of a primary that an impaired node does not reach, and reports whether it did.
 func (p *Planner) planFarEndHandoff(record *model.Record, primary *model.Copy) bool {
 	isSuccessor := func(holder model.Copy) bool {
-		return holder.Role == model.RoleBackup && p.GetLease(holder.Node).IsConnected && p.isFitPrimary(holder.Node) &&
+		return holder.Role == model.RoleBackup && p.GetLease(holder.Node).IsConnected && p.isFitPrimary(record, holder.Node) &&
 			p.GetRecentDelay(holder.Node) <= EvidenceTimeout
 	}
 	if !p.IsFarEnd(primary.Node) || !slices.ContainsFunc(record.Copies, isSuccessor) {
@@ -133,7 +144,7 @@ func (c *Cluster) ListRemaining(progress *Progress, record *model.Record, exclud
 // the handoff may start now.
 func (p *Planner) requestHandoff(record *model.Record, primary *model.Copy) (isAdmitted bool) {
 	preferred := slices.IndexFunc(record.Copies, func(holder model.Copy) bool {
-		return holder.Role.IsMember() && !holder.Leaving && p.isFitPrimary(holder.Node)
+		return holder.Role.IsMember() && !holder.Leaving && p.isFitPrimary(record, holder.Node)
 	})
 	if preferred < 0 || record.Copies[preferred].Node == primary.Node || len(record.WriteSet) < model.ReplicaCount {
 		return false

@@ -70,3 +70,15 @@
   replacement: 'for _, key := range keys[:min(len(keys), 1)] {'
   package: server
   test: TestLimitsCoverEveryKeyOfATransaction
+- name: expired_node_is_no_fit_primary
+  file: meta/planner/serving_handoff.go
+  text: '!p.HasExpiredCertificate(node) ||'
+  replacement: 'true ||'
+  package: testing/incident
+  test: TestNodeWithAnExpiredCertificateLosesItsPrimaries
+- name: successor_of_an_expired_node_needs_a_valid_backup
+  file: meta/planner/serving_handoff.go
+  text: 'p.countConnectableCopies(record) < 2'
+  replacement: 'p.countConnectableCopies(record) < 1'
+  package: testing/incident
+  test: TestPrimaryWithAnExpiredCertificateStaysWithoutTwoValidOnes
