@@ -1,10 +1,12 @@
 package upgrade
 
 import (
-	"bufio"
+	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
-	"time"
+	"strings"
 
 	"github.com/stretchr/testify/require"
 )
@@ -16,21 +18,37 @@ func (c *rollingCluster) verifyFeedBesideAnOldNode() {
 	c.binary = c.newBinary
 	c.waitForSuccess("upgrade finalize")
 
-	feed := c.newCommand("feed")
-	errorOutput, err := feed.StderrPipe()
+	// Separate files keep a warning from splitting an event.
+	feed, directory := c.newCommand("feed"), c.t.TempDir()
+	events, err := os.Create(filepath.Join(directory, "events"))
 	require.NoError(c.t, err)
+	defer events.Close()
+	warnings, err := os.Create(filepath.Join(directory, "warnings"))
+	require.NoError(c.t, err)
+	defer warnings.Close()
+	feed.Stdout, feed.Stderr = events, warnings
 	require.NoError(c.t, feed.Start())
-	defer time.AfterFunc(2*time.Minute, func() { _ = feed.Process.Kill() }).Stop()
 	defer func() {
 		_ = feed.Process.Kill()
 		_ = feed.Wait()
 	}()
-	for lines := bufio.NewScanner(errorOutput); ; {
-		require.True(c.t, lines.Scan(), "the feed has ended")
-		if c.t.Log(lines.Text()); unreachableOldNode.MatchString(lines.Text()) {
-			return
-		}
+	readOutput := func(file *os.File) string {
+		content, err := os.ReadFile(file.Name())
+		require.NoError(c.t, err)
+		return string(content)
 	}
+	c.waitUntil("the feed keeps trying n3", func() string {
+		text := readOutput(warnings)
+		return describeUnless(unreachableOldNode.MatchString(text), text)
+	})
+
+	values := generateValues("feed", keyCount, 1, "after the warning")
+	c.writeKeys(values)
+	c.waitUntil("the feed has delivered every later write", func() string {
+		text := readOutput(events)
+		missing := values.filter(func(_, value string) bool { return !strings.Contains(text, value) })
+		return describeUnless(len(missing) == 0, fmt.Sprint(len(missing), " missing values, and the warnings ", readOutput(warnings)))
+	})
 }
 
 var unreachableOldNode = regexp.MustCompile(`keeps trying.*node n3 supports at most`)
