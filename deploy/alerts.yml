@@ -69,4 +69,4 @@ groups:
       - alert: SalvorCertificateExpires
         expr: salvor_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}
-        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run: salvor issue --replace"}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run: salvor issue --replace, or salvor authority add if the authority expires too"}

@@ -214,7 +214,8 @@ const certificateWarningPeriod = 30 * 24 * time.Hour
 
 // ListCertificateConditions returns the condition, if any, of the named credential's certificate. A zero expiry is unknown.
 func ListCertificateConditions(name string, expiry, now time.Time) []Condition {
-	const format = "its certificate %s at %s; issue it again with --replace, and copy the file to what uses it"
+	const format = "its certificate %s at %s; issue it again with --replace, and copy the file to what uses it; " +
+		"no certificate outlasts the authority, so if the expiry stays, rotate that, starting with `salvor authority add`"
 	switch text := expiry.UTC().Format(time.RFC3339); {
 	case expiry.IsZero() || expiry.Sub(now) > certificateWarningPeriod:
 		return nil
