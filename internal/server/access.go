@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
@@ -72,7 +73,8 @@ func (p *Process) checkAccess(request *http.Request) (int, error) {
 			api.Text(id), p.Name, p.Cluster.ID)
 	}
 	if request.TLS != nil {
-		if err := p.Credential.GetPolicy().CheckPeer(request.TLS.VerifiedChains); err != nil {
+		chains := request.TLS.VerifiedChains
+		if err := cmp.Or(p.Credential.GetPolicy().CheckPeer(chains), credentials.CheckExpiry(chains, time.Now())); err != nil {
 			return http.StatusUnauthorized, err
 		}
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 )
@@ -49,7 +51,11 @@ func (p *Process) serveAdmittedHTTP(listener net.Listener, handler http.Handler,
 	running := semaphore.NewWeighted(int64(requestLimit))
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if status, err := p.checkAccess(request); err != nil {
+			conn := request.Context().Value(connKey{}).(*transport.QuotaConn)
+			if status, err := p.checkAccess(request); errors.Is(err, credentials.ErrExpired) {
+				_ = conn.Close() // A caller that has renewed its certificate retries after a lost connection, but not after a refusal.
+				return
+			} else if err != nil {
 				writer.Header().Set("Connection", "close") // The caller may have a newer certificate for its next handshake.
 				admin.WriteJSON(writer, status, api.Error{Message: err.Error()})
 				return
@@ -60,7 +66,6 @@ func (p *Process) serveAdmittedHTTP(listener net.Listener, handler http.Handler,
 				return
 			}
 			defer running.Release(1)
-			conn := request.Context().Value(connKey{}).(*transport.QuotaConn)
 			conn.ForbidEviction()
 			defer conn.AllowEviction(httpEvictionDelay)
 			if request.TLS != nil {

@@ -74,6 +74,17 @@ func (c *Credential) WatchListener(conn *tls.Conn, address string, config *tls.C
 	}}
 }
 
+// ErrExpired is the result of CheckExpiry.
+var ErrExpired = errors.New("the certificate has expired since the handshake")
+
+// CheckExpiry returns ErrExpired if the verified chains of a client or command have expired at now.
+func CheckExpiry(chains [][]*x509.Certificate, now time.Time) error {
+	if len(chains) > 0 && now.After(computeExpiryTime(chains)) && !getIdentity(chains[0][0]).Role.isProcess() {
+		return ErrExpired
+	}
+	return nil
+}
+
 // WatchRequest calls cancel once CheckPeer refuses chains, until stop is called. cancel must not block.
 func (c *Credential) WatchRequest(chains [][]*x509.Certificate, cancel func()) (stop func()) {
 	return c.addObserver(&policyObserver{notify: func(_, current *Policy) {
