@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -193,9 +194,32 @@ func (c *cluster) waitUntil(description string, condition func() (satisfied bool
 		if satisfied {
 			return
 		}
-		require.True(c.t, time.Now().Before(deadline), "timeout after %v waiting until %s: %+v", conditionTimeout, description, state)
+		if !time.Now().Before(deadline) {
+			require.FailNow(c.t, fmt.Sprintf("timeout after %v waiting until %s: %s\nlast state: %+v",
+				conditionTimeout, description, c.describeCluster(), state))
+		}
 	}
 }
+
+// describeCluster returns the rebuild, the status with its alarms, and the partitions that are neither healthy nor dead, in one line
+// each. CI shows only the first lines of a failure.
+func (c *cluster) describeCluster() string {
+	var lines []string
+	for _, arguments := range [][]string{{"rebuild", "status"}, {"status"}} {
+		output, _ := c.newPlainCommand(arguments...).CombinedOutput() // The output describes an error too.
+		output = routineStatusPattern.ReplaceAll(output, nil)
+		lines = append(lines, strings.Join(strings.Fields(strings.ReplaceAll(string(output), "\n", "; ")), " "))
+	}
+	partitions := "partitions:"
+	for _, partition := range c.getPartitions("partitions") {
+		if partition.State != "healthy" && partition.State != "dead" {
+			partitions += fmt.Sprintf(" %d %s on %v of %v;", partition.ID, partition.State, partition.Replicas, partition.Copies)
+		}
+	}
+	return strings.Join(append(lines, partitions), "\n")
+}
+
+var routineStatusPattern = regexp.MustCompile(`(?m)^(RESP on|Cluster version|  program|  Next:|Deadline|Latency budget).*\n`)
 
 // runLoadFor leaves the current faults in effect for a random duration in [minimum, maximum] milliseconds.
 func (c *cluster) runLoadFor(minimum, maximum int) {
