@@ -16,6 +16,8 @@ const (
 	sizeChangeDivisor = 32
 	// Bursts of live bytes, and merges, leave a rebuild 1/guaranteedRateDivisor of its rate.
 	guaranteedRateDivisor = 2
+	// stalledFloor is that part of the controller's initial rate. A node that stalls cannot measure a lower one.
+	stalledFloor = 2 << 20
 	// maxSharedLatencyCount bounds the latency samples in one message.
 	maxSharedLatencyCount = 4
 )
@@ -59,6 +61,7 @@ func (n *Node) tickBudget(now time.Duration) {
 	}
 	if budget.FixedRate == 0 {
 		limits.Rate, limits.Floor = state.rate+state.controller.GetLiveRate(), max(state.rate/guaranteedRateDivisor, budget.Floor)
+		limits.StalledFloor = stalledFloor
 		limits.PacesAll = state.assigned.Active && budget.Active && state.controller.HasCapacity()
 	}
 	n.env.Tables.SetBudget(limits)

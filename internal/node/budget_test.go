@@ -35,3 +35,36 @@ func TestRebuildLeavesRoomForLiveWrites(t *testing.T) {
 		})
 	}
 }
+
+// The links are empty, but each stall looks like a queue. The live bytes come in bursts, so a rebuild gets only its floor.
+func TestStallsOfTheMachineDoNotCollapseARebuild(t *testing.T) {
+	const unlimitedRate, settleTime, steadyTime = 1e10, 4 * time.Second, 4 * time.Second
+	for name, variant := range map[string]struct {
+		makesThirdCopies bool
+		fixedRate        int64
+		minRate, maxRate float64
+	}{
+		"second copies": {minRate: 1.8e6, maxRate: unlimitedRate},
+		"third copies":  {makesThirdCopies: true, minRate: 1.8e6, maxRate: unlimitedRate},
+		"fixed rate":    {fixedRate: 500e3, maxRate: 500e3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := newShapedCluster(t, shapedWorkload{
+				linkRate: unlimitedRate, diskRate: unlimitedRate, hostNodeCount: shapedNodeCount, largeShare: 0.02, isReadOnly: true,
+				meanStall: 50 * time.Millisecond, meanHopDelay: 4 * time.Millisecond, makesThirdCopies: variant.makesThirdCopies,
+			}, 0)
+			cluster.startRebuild()
+			for _, n := range cluster.nodes {
+				n.node.budget.assigned.FixedRate = variant.fixedRate
+			}
+			cluster.measureP99(settleTime)
+			settledBytes := cluster.getMeanReceivedBytes()
+			cluster.measureP99(steadyTime)
+			rate := float64(cluster.getMeanReceivedBytes()-settledBytes) / steadyTime.Seconds()
+			t.Logf("%.0f kB/s", rate/1e3)
+			require.Greater(t, rate, variant.minRate)
+			require.Less(t, rate, variant.maxRate)
+		})
+	}
+}

@@ -37,6 +37,13 @@ type shapedWorkload struct {
 	largeShare float64
 	// Each process pauses for a tenth of the time, for meanPause on average.
 	meanPause time.Duration
+	// All processes stall together for half of the time, for meanStall on average. They then compete for the processors, which
+	// adds meanHopDelay to each message.
+	meanStall, meanHopDelay time.Duration
+	// makesThirdCopies replaces the second copies.
+	makesThirdCopies bool
+	// isReadOnly hides the latencies from the controllers, as if the live traffic consisted of reads.
+	isReadOnly bool
 }
 
 // shapedCluster simulates the transfers and the budgets of nodes whose links and disks are token buckets. Live writes
@@ -139,8 +146,19 @@ func newShapedCluster(t *testing.T, workload shapedWorkload, seed uint64) *shape
 			n.pauseRepeatedly()
 		}
 	}
+	if c.meanStall > 0 {
+		c.stallRepeatedly()
+	}
 	c.sendWrites()
 	return c
+}
+
+func (c *shapedCluster) stallRepeatedly() {
+	stall := c.drawDuration(c.meanStall)
+	for _, n := range c.nodes {
+		n.pausedUntil = c.now + stall
+	}
+	c.runAfter(stall+c.drawDuration(c.meanStall), c.stallRepeatedly)
 }
 
 func (c *shapedCluster) drawDuration(mean time.Duration) time.Duration {
@@ -202,7 +220,11 @@ func (c *shapedCluster) copyRepeatedly(partition model.PartitionID, manifest *mo
 	candidates := slices.DeleteFunc(c.random.Perm(shapedNodeCount), func(index int) bool { return index == source })
 	target := c.nodes[slices.MinFunc(candidates, func(a, b int) int { return c.nodes[a].fetchCount - c.nodes[b].fetchCount })]
 	target.fetchCount++
-	target.node.env.Tables.Fetch(partition, manifest, model.NodeID(source), transfer.SecondCopy, func(err error) {
+	urgency := transfer.SecondCopy
+	if c.makesThirdCopies {
+		urgency = transfer.Rebuild
+	}
+	target.node.env.Tables.Fetch(partition, manifest, model.NodeID(source), urgency, func(err error) {
 		require.NoError(c.t, err)
 		target.fetchCount--
 		target.node.env.Tables.Retain(partition, nil)
@@ -225,7 +247,9 @@ func (c *shapedCluster) sendWrites() {
 	acknowledge := func() {
 		if pendingCount--; pendingCount == 0 {
 			c.latencies = append(c.latencies, c.now-start)
-			primary.node.budget.controller.AddSample(c.now - start)
+			if !c.isReadOnly {
+				primary.node.budget.controller.AddSample(c.now - start)
+			}
 		}
 	}
 	primary.receiveLive(size, func() {
@@ -263,7 +287,7 @@ func (n *shapedNode) pauseRepeatedly() {
 }
 
 func (n *shapedNode) sendBytes(size int64, arrive func()) {
-	n.cluster.runAfter(n.outbound.reserveBytes(n.Now(), size)+shapedHopTime+n.cluster.drawDuration(shapedHopTime), arrive)
+	n.cluster.runAfter(n.outbound.reserveBytes(n.Now(), size)+shapedHopTime+n.cluster.drawDuration(shapedHopTime+n.cluster.meanHopDelay), arrive)
 }
 
 func (n *shapedNode) sendLive(to *shapedNode, size int64, receive func()) {

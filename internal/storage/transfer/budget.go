@@ -35,6 +35,8 @@ type Limits struct {
 	Rate int64
 	// Floor is the part of Rate that a rebuild gets, as a mean over floorInterval, whatever else runs.
 	Floor int64
+	// StalledFloor is the lowest Floor while the process stalls. If it is 0, a stall changes no limit.
+	StalledFloor int64
 	// Quantum of the Rate is the size of a rebuild request, which bounds how long that delays a live write.
 	Quantum time.Duration
 	// Jitter is the variation of delays that the requests in flight must cover.
@@ -90,6 +92,7 @@ type budget struct {
 	activeUntil  [maxPriority + 1]time.Duration
 	work         [workKindCount]workPacer
 	writingCount int
+	stall        recentStall
 }
 
 // SetBudget replaces the limits. The host calls it at least every 100 ms.
@@ -221,7 +224,8 @@ func (m *Manager) chargeRate(direction *pacer, size int64) {
 // chargeFloor counts size rebuild bytes against the floor of one direction.
 func (m *Manager) chargeFloor(direction *pacer, size int64) {
 	now := m.Host.Now()
-	direction.floorTime = min(max(direction.floorTime, now-m.budget.getBurstDuration())+GetTransferTime(size, m.budget.Floor), now+floorInterval)
+	floor, credit := m.budget.getFloor(now)
+	direction.floorTime = min(max(direction.floorTime, now-credit)+GetTransferTime(size, floor), now+floorInterval)
 }
 
 // hasBudget reports whether rebuild bytes may pass now: after rateDelay, or sooner if they are below the floor.
@@ -238,6 +242,7 @@ func (m *Manager) hasBudget(direction *pacer, rateDelay time.Duration, resume fu
 	if direction.resumeTime == 0 || resumeTime < direction.resumeTime-minQuantum {
 		direction.resumeTime = resumeTime
 		m.Host.RunAfter(resumeTime-now, func() {
+			m.budget.stall.noteTimer(resumeTime, m.Host.Now())
 			if direction.resumeTime == resumeTime {
 				direction.resumeTime = 0
 				resume()

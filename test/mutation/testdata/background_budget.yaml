@@ -46,3 +46,17 @@
   replacement: ''
   package: storage/transfer
   test: TestMergedTablesWaitForTheBudgetForABoundedTime
+
+- name: stalls_do_not_collapse_a_rebuild
+  file: storage/transfer/stalls.go
+  text: 'stall > 0 && '
+  replacement: 'stall < 0 && '
+  package: node
+  test: TestStallsOfTheMachineDoNotCollapseARebuild
+
+- name: stalls_do_not_raise_a_fixed_rate
+  file: storage/transfer/stalls.go
+  text: ' && b.StalledFloor > 0'
+  replacement: ''
+  package: node
+  test: TestStallsOfTheMachineDoNotCollapseARebuild
