@@ -19,6 +19,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/testing/stalltest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -35,14 +36,19 @@ func (c *testCluster) sendHTTP(credentialName, method, address, path, body strin
 		credential := credentialstest.Load(c.t, c.Cluster, credentialName)
 		roundTripper.TLSClientConfig.Certificates = credential.NewClientConfig(credentials.Identity{}).Certificates
 	}
-	request, err := http.NewRequestWithContext(c.t.Context(), method, scheme+address+path, strings.NewReader(body))
-	require.NoError(c.t, err)
-	response, err := roundTripper.RoundTrip(request)
-	require.NoError(c.t, err)
-	defer response.Body.Close()
-	data, err := io.ReadAll(response.Body)
-	require.NoError(c.t, err)
-	return response.StatusCode, string(data)
+	require.NoError(c.t, stalltest.RepeatAfterStall(func() error {
+		request, err := http.NewRequestWithContext(c.t.Context(), method, scheme+address+path, strings.NewReader(body))
+		require.NoError(c.t, err)
+		response, err := roundTripper.RoundTrip(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		data, err := io.ReadAll(response.Body)
+		status, text = response.StatusCode, string(data)
+		return err
+	}))
+	return status, text
 }
 
 func TestAdminEndpointsRequireTheirRoles(t *testing.T) {
@@ -105,7 +111,7 @@ func TestLeaderLogsChangesWithTheirOperator(t *testing.T) {
 
 func TestGoClientWritesWithTheDefaultCredentialOnly(t *testing.T) {
 	c := startTestCluster(t, true)
-	store, err := client.Open(t.Context(), c.file)
+	store, err := client.Open(t.Context(), c.file, client.WithTimeout(testTimeout))
 	require.NoError(t, err)
 	defer store.Close()
 	_, err = store.Put(t.Context(), []byte("key"), make([]byte, client.MaxValueSize))
@@ -142,8 +148,7 @@ func TestNodeCannotClaimAnotherIdentity(t *testing.T) {
 		{&wire.Register{Address: wire.NodeAddress{Name: "n0", Run: 1}}, "the connection belongs to n1, not n0"},
 		{&wire.Heartbeat{Run: 1, Leaving: true}, "another run of the node has registered since"},
 	} {
-		socket, err := endpoint.Dial(t.Context(), "m0", c.Metas[0].Address, transport.ChannelMeta)
-		require.NoError(t, err)
+		socket := c.dialProcess(endpoint, "m0", c.Metas[0].Address, transport.ChannelMeta)
 		require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
 		conn := transport.NewConn(socket)
 		conn.Send(test.claim)

@@ -2,10 +2,12 @@ package server
 
 import (
 	"context"
+	"flag"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -16,16 +18,29 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
+	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/testing/stalltest"
 	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
 const (
-	testTimeout = 20 * time.Second
+	// testTimeout only ends a hang, so it exceeds any stall of a busy machine.
+	testTimeout = 2 * time.Minute
 	// startTimeout only ends a hang: a start needs dozens of syncs in sequence, and no test measures it.
 	startTimeout = 2 * time.Minute
 )
+
+// TestMain runs at most four tests at once. Their clusters share one process, and more would starve each other into failovers.
+func TestMain(m *testing.M) {
+	flag.Parse()
+	parallel := flag.Lookup("test.parallel").Value
+	if err := parallel.Set(strconv.Itoa(min(4, parallel.(flag.Getter).Get().(int)))); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 // testCluster is one member and three nodes inside this process, on real listeners.
 type testCluster struct {
@@ -114,10 +129,20 @@ func (c *testCluster) waitUntilHealthy() {
 }
 
 func (c *testCluster) openAdminClient(credentialName string) *admin.Client {
-	if c.Credentials == "" {
-		return admin.NewClient(c.Cluster)
+	client := admin.NewClient(c.Cluster)
+	if c.Credentials != "" {
+		var err error
+		client, err = admin.OpenClient(c.Cluster, credentials.GetFile(c.Cluster, credentialName))
+		require.NoError(c.t, err)
 	}
-	client, err := admin.OpenClient(c.Cluster, credentials.GetFile(c.Cluster, credentialName))
-	require.NoError(c.t, err)
+	client.ElectionTimeout, client.RequestTimeout = testTimeout, testTimeout
 	return client
+}
+
+func (c *testCluster) dialProcess(endpoint *transport.Endpoint, name, address string, channel transport.Channel) (socket net.Conn) {
+	require.NoError(c.t, stalltest.RepeatAfterStall(func() (err error) {
+		socket, err = endpoint.Dial(c.t.Context(), name, address, channel)
+		return err
+	}))
+	return socket
 }

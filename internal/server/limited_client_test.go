@@ -68,7 +68,9 @@ func (c *testCluster) readPassword(name string) string {
 func (c *testCluster) openRedisClient(node int, password string) *redis.Client {
 	tlsConfig, _, err := credentials.LoadRESPClient(c.Cluster)
 	require.NoError(c.t, err)
-	opened := redis.NewClient(&redis.Options{Addr: c.Nodes[node].ClientAddress, TLSConfig: tlsConfig, Password: password, ReadTimeout: testTimeout})
+	opened := redis.NewClient(&redis.Options{
+		Addr: c.Nodes[node].ClientAddress, TLSConfig: tlsConfig, Password: password, DialTimeout: testTimeout, ReadTimeout: testTimeout,
+	})
 	c.t.Cleanup(func() { _ = opened.Close() })
 	return opened
 }
@@ -98,10 +100,8 @@ func TestLimitedCertificateReachesOnlyItsKeys(t *testing.T) {
 
 func TestLimitedCertificateSendsNoReplay(t *testing.T) {
 	c := startSharedCluster(t)
-	socket, err := (&transport.Endpoint{ClusterID: c.ID, Credential: credentialstest.Load(t, c.Cluster, "writer")}).
-		Dial(t.Context(), c.Nodes[0].Name, c.Nodes[0].Address, transport.ChannelClient)
-	require.NoError(t, err)
-	conn := transport.NewConn(socket)
+	endpoint := &transport.Endpoint{ClusterID: c.ID, Credential: credentialstest.Load(t, c.Cluster, "writer")}
+	conn := transport.NewConn(c.dialProcess(endpoint, c.Nodes[0].Name, c.Nodes[0].Address, transport.ChannelClient))
 	defer conn.Close()
 	replay := model.Append(nil, &model.Transaction{Replay: &model.Replay{Guards: []model.ReplayGuard{{Key: []byte("a:0")}}}})
 	conn.Send(&wire.RequestBatch{Requests: []wire.Request{{ID: 1, Operation: wire.OperationQuery, Key: []byte("b:0"), Value: replay}}})
@@ -115,9 +115,7 @@ func TestScanPageResumesAtNoForeignKey(t *testing.T) {
 	endpoint := transport.Endpoint{ClusterID: c.ID, Credential: credentialstest.Load(t, c.Cluster, "viewer")}
 	pageCount := 0
 	for _, node := range c.Nodes {
-		socket, err := endpoint.Dial(t.Context(), node.Name, node.Address, transport.ChannelClient)
-		require.NoError(t, err)
-		conn := transport.NewConn(socket)
+		conn := transport.NewConn(c.dialProcess(&endpoint, node.Name, node.Address, transport.ChannelClient))
 		defer conn.Close()
 		for index, start := range listKeys("abcde") {
 			conn.Send(&wire.RequestBatch{Requests: []wire.Request{{ID: uint64(index + 1), Operation: wire.OperationScan, Key: []byte(start), Limit: 1}}})
@@ -158,6 +156,5 @@ func TestLimitedPasswordReachesOnlyItsKeys(t *testing.T) {
 	for _, altered := range []string{strings.Replace(c.readPassword("viewer"), ".ro.", ".rw.", 1), strings.Split(c.readPassword("viewer"), ".")[0]} {
 		require.ErrorContains(t, c.openRedisClient(0, altered).Ping(ctx).Err(), "WRONGPASS")
 	}
-	c.revokeCredential("viewer.password")
-	require.ErrorContains(t, viewer.Get(ctx, "b:0").Err(), "has been revoked")
+	c.requireRevocationOfPassword("viewer", viewer, "GET", "b:0")
 }

@@ -66,7 +66,7 @@ func TestMetricsNeedAReaderAndMatchTheAlertsAndTheDocumentation(t *testing.T) {
 		status, _ := c.sendHTTP(name, http.MethodGet, c.Nodes[0].Address, metrics.PathMetrics, "")
 		require.Equal(t, expected, status)
 	}
-	store, err := client.Open(t.Context(), c.file)
+	store, err := client.Open(t.Context(), c.file, client.WithTimeout(testTimeout))
 	require.NoError(t, err)
 	defer store.Close()
 	_, err = store.Put(t.Context(), []byte("key"), []byte("value"))

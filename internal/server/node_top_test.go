@@ -17,7 +17,7 @@ import (
 
 func TestTopFindsTheHotKeyAndHidesItFromAReader(t *testing.T) {
 	c := startTestCluster(t, true)
-	store, err := client.Open(t.Context(), c.file)
+	store, err := client.Open(t.Context(), c.file, client.WithTimeout(testTimeout))
 	require.NoError(t, err)
 	defer store.Close()
 	hotKey, writtenKey := []byte("hot\x1b\xff"), []byte("written")
@@ -68,7 +68,7 @@ func TestTopFindsTheHotKeyAndHidesItFromAReader(t *testing.T) {
 
 func TestSlowRequestThresholdAppliesWithoutARestart(t *testing.T) {
 	c := startTestCluster(t, true)
-	store, err := client.Open(t.Context(), c.file)
+	store, err := client.Open(t.Context(), c.file, client.WithTimeout(testTimeout))
 	require.NoError(t, err)
 	defer store.Close()
 	_, err = c.openAdminClient("operator").SetSettings(t.Context(), []string{"slow_request_threshold=1ns"})

@@ -13,6 +13,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/testing/stalltest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -38,7 +39,10 @@ func TestRepeatedRevocationsSkipAProcessThatHasFailed(t *testing.T) {
 	for index := range revocations {
 		revocations[index] = wire.Revocation{Subject: fmt.Sprint("former", index), IssuedThrough: 1}
 	}
-	require.NoError(t, operator.RepeatRevocations(t.Context(), revocations))
+	require.NoError(t, stalltest.RepeatAfterStall(func() error {
+		connectionCount.Store(0)
+		return operator.RepeatRevocations(t.Context(), revocations)
+	}))
 	require.Positive(t, connectionCount.Load())
 	require.Less(t, connectionCount.Load(), int64(len(revocations)))
 }

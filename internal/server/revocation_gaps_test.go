@@ -19,6 +19,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/network/discovery"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/testing/stalltest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -48,7 +49,9 @@ func TestCommandAfterTheRevocationOfAServer(t *testing.T) {
 	require.NoError(t, err)
 	revocation, err := credentials.NewRevocation(c.Cluster, "n2", false)
 	require.NoError(t, err)
-	require.Empty(t, c.openAdminClient("operator").Revoke(t.Context(), revocation)[0].Error)
+	require.NoError(t, stalltest.RepeatAfterStall(func() error {
+		return joinReportErrors(c.openAdminClient("operator").Revoke(t.Context(), revocation)[:1])
+	}))
 	require.Eventually(t, func() bool {
 		client := credentialstest.Load(t, c.Cluster, "client")
 		discovery.NewDirectory(c.Cluster, client).FetchRevocations(t.Context())

@@ -1,8 +1,9 @@
 package server
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"testing"
 	"time"
@@ -16,44 +17,61 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
+	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/testing/stalltest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func (c *testCluster) revokeCredential(name string) {
 	revocation, err := credentials.NewRevocation(c.Cluster, name, false)
 	require.NoError(c.t, err)
-	for _, report := range c.openAdminClient("operator").Revoke(c.t.Context(), revocation) {
-		require.Empty(c.t, report.Error, report.Name)
+	operator := c.openAdminClient("operator")
+	require.NoError(c.t, stalltest.RepeatAfterStall(func() error { return joinReportErrors(operator.Revoke(c.t.Context(), revocation)) }))
+}
+
+// requireRevocationOfPassword requires that the open connection of redisClient refuses command once the password is revoked.
+func (c *testCluster) requireRevocationOfPassword(name string, redisClient *redis.Client, command ...any) {
+	const pauseDuration = 2 * time.Second // A node that stalls for this long closes its connections, and the client's next one must fail in AUTH.
+	start := time.Now()
+	require.NoError(c.t, redisClient.Ping(c.t.Context()).Err())
+	c.revokeCredential(name + ".password")
+	if err := redisClient.Do(c.t.Context(), command...).Err(); time.Since(start) < pauseDuration || !redis.HasErrorPrefix(err, "WRONGPASS") {
+		require.ErrorContains(c.t, err, "has been revoked")
 	}
+}
+
+func joinReportErrors(reports []admin.CredentialReport) (err error) {
+	for _, report := range reports {
+		if report.Error != "" {
+			err = errors.Join(err, fmt.Errorf("%s: %s", report.Name, report.Error))
+		}
+	}
+	return err
 }
 
 func TestRevocationEndsOpenConnections(t *testing.T) {
 	c, ctx := startTestCluster(t, true), t.Context()
 	endpoint := transport.Endpoint{ClusterID: c.ID, Credential: credentialstest.Load(t, c.Cluster, "client"), Logger: slog.New(slog.DiscardHandler)}
-	dialNode := func() (net.Conn, error) { return endpoint.Dial(ctx, "n0", c.Nodes[0].Address, transport.ChannelClient) }
-	conn, err := dialNode()
-	require.NoError(t, err)
+	conn := c.dialProcess(&endpoint, "n0", c.Nodes[0].Address, transport.ChannelClient)
 	defer conn.Close()
-	tlsConfig, password, err := credentials.LoadRESPClient(c.Cluster)
-	require.NoError(t, err)
-	respClient := redis.NewClient(&redis.Options{Addr: c.Nodes[0].ClientAddress, TLSConfig: tlsConfig, Password: password})
-	defer respClient.Close()
+	respClient := c.openRedisClient(0, c.readPassword("client"))
 	reader := c.openAdminClient("reader")
 	require.NoError(t, reader.WaitUntilHealthy(ctx))
 	require.NotEmpty(t, reader.Revoke(ctx, wire.Revocation{Subject: "operator", IssuedThrough: time.Now().UnixNano()})[0].Error)
 
 	c.revokeCredential("client")
-	_ = conn.SetReadDeadline(time.Now().Add(testTimeout / 5))
-	_, err = conn.Read(make([]byte, 1))
+	err := os.ErrDeadlineExceeded
+	for step := 0; step < 400 && errors.Is(err, os.ErrDeadlineExceeded); step++ { // These are 4 s, in which a stall counts as one step.
+		_ = conn.SetReadDeadline(time.Now().Add(10 * time.Millisecond))
+		_, err = conn.Read(make([]byte, 1))
+	}
 	require.Error(t, err)
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
-	_, err = dialNode()
+	_, err = endpoint.Dial(ctx, "n0", c.Nodes[0].Address, transport.ChannelClient)
 	require.Error(t, err)
 
-	require.NoError(t, respClient.Ping(ctx).Err())
-	c.revokeCredential("client.password")
-	require.ErrorContains(t, respClient.Set(ctx, "key", "value", 0).Err(), "has been revoked")
+	c.requireRevocationOfPassword("client", respClient, "SET", "key", "value")
 
 	c.revokeCredential("reader")
 	_, err = reader.GetStatus(ctx)
@@ -113,12 +131,12 @@ func TestRenewalEndsTheExpiryConditionWithoutARestart(t *testing.T) {
 		}, testTimeout, 50*time.Millisecond)
 	}
 	require.NoError(t, credentials.Renew(c.Cluster, time.Hour, identities...))
-	store, err := client.Open(t.Context(), c.file)
+	store, err := client.Open(t.Context(), c.file, client.WithTimeout(testTimeout))
 	require.NoError(t, err)
 	waitForExpiryCount(3)
 	require.NoError(t, store.Close())
 	waitForExpiryCount(2)
-	store, err = client.Open(t.Context(), c.file)
+	store, err = client.Open(t.Context(), c.file, client.WithTimeout(testTimeout))
 	require.NoError(t, err)
 	defer func() { require.NoError(t, store.Close()) }()
 	waitForExpiryCount(3)

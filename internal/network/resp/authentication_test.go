@@ -36,9 +36,8 @@ func startSecureServer(t *testing.T, limits limits) *secureFixture {
 	cluster := credentialstest.NewCluster(t)
 	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
 	require.NoError(t, err)
-	server := newServer(cluster,
-		&transport.Endpoint{ClusterID: cluster.ID, Name: "n0", Credential: credentialstest.Load(t, cluster, "n0")}, "n0", limits, clock.Now)
-	suspendPauseDetection(server)
+	server := newTestServer(cluster,
+		&transport.Endpoint{ClusterID: cluster.ID, Name: "n0", Credential: credentialstest.Load(t, cluster, "n0")}, limits, clock.Now)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Close)
 	f := &secureFixture{

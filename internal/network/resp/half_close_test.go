@@ -204,3 +204,19 @@ func TestAcknowledgementIsNoEvidenceBesideUnreadInput(t *testing.T) {
 	socket.input.mutex.Lock() // readAhead then takes no memory, which only a served connection would release.
 	require.Equal(t, presencePending, socket.getPresence(clock.Now()))
 }
+
+func TestReadAheadProvesNothingWhileAStalledReadKeepsItOut(t *testing.T) {
+	socket := startFixture(t).connectBackloggedSocket()
+	socket.input.mutex.Lock() // As in a Read whose thread gets no CPU time.
+	isComplete := make(chan bool, 1)
+	go func() {
+		_, result := socket.readAhead(0)
+		isComplete <- result
+	}()
+	time.Sleep(10 * drainTime)
+	require.Empty(t, isComplete)
+	socket.input.mutex.Unlock()
+	require.True(t, routertest.Receive(t, isComplete))
+	require.EqualValues(t, openWindowBytes, socket.input.byteCount.Load())
+	require.NoError(t, socket.Close())
+}

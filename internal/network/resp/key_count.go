@@ -31,7 +31,7 @@ func handleKeyCount(c *connection, _ [][]byte) ([]byte, error) {
 	keyCount := 0
 	for partition, node := range servers {
 		for cursor, hasMore := (router.Cursor{Partition: model.PartitionID(partition)}), node >= 0 && nodes[node].Name == server.nodeName; hasMore; {
-			page, err := server.router.ScanPage(ctx, cursor, router.ScanOptions{Count: wire.MaxScanLimit, Limits: c.limits})
+			page, err := server.router.ScanPage(ctx, cursor, router.ScanOptions{Count: wire.MaxScanLimit, Limits: c.limits, Timeout: server.getRequestTimeout()})
 			if ctx.Err() != nil {
 				return nil, fmt.Errorf("ERR DBSIZE scans this node's keys, and stopped at %d after the timeout of %v", keyCount, server.getRequestTimeout())
 			} else if err != nil {

@@ -19,6 +19,7 @@ func TestGoRedisResendsNoPipeline(t *testing.T) {
 	defer f.server.sharedBytes.Add(-defaultLimits.sharedBytes)
 	ctx, key := t.Context(), string(f.cluster.FindKey(1))
 	for _, options := range []*redis.Options{{Addr: f.address}, {Addr: f.address, DisableIdentity: true, Protocol: 2}} {
+		options.ReadTimeout = routertest.Timeout
 		client := redis.NewClient(options)
 		defer client.Close()
 		for prefix, valueSize := range map[string]int{"READONLY": 1, "TRYAGAIN": 2 * privateBytes} {

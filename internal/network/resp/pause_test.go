@@ -155,6 +155,7 @@ func TestUnreadCommandsOfClosedClientDoNotRun(t *testing.T) {
 
 func TestTimeoutCountsFromArrivalUnlessThePipelineAdvances(t *testing.T) {
 	f := startFixture(t)
+	f.enableRequestTimeout()
 	p, timeout := newPipeline(f.server, nil, f.newEstablishedSocket()), defaultLimits.requestTimeout
 	spec, err := findCommand([]byte("SET"), 2)
 	require.NoError(t, err)

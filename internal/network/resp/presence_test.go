@@ -13,7 +13,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
-	"github.com/pinecrest-freight/salvor/internal/platform/clock"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -21,14 +20,16 @@ import (
 func startWithoutTimeout(t *testing.T, limits limits) *fixture {
 	t.Parallel()
 	f := startServer(t, routertest.Start(t, 6), limits)
-	f.server.SetLease(routertest.Timeout)
 	f.cluster.SetRoute(0, wire.RouteReconfiguring, 0)
 	return f
 }
 
+// waitForLateAge sleeps in steps, so that a stall, in which the server does not run either, counts as one step.
 func (f *fixture) waitForLateAge() {
-	start := clock.Now()
-	routertest.WaitUntil(f.t, func() bool { return clock.Now()-start > f.server.limits.getLateAge()*5/4 })
+	const stepCount = 25
+	for range stepCount {
+		time.Sleep(f.server.limits.getLateAge() * 5 / 4 / stepCount)
+	}
 }
 
 // sendWaitingWrite returns once the router holds a write of partition 0.

@@ -107,8 +107,12 @@ func (s *clientSocket) readAhead(reservedBytes int64) (endTime time.Duration, is
 			return clock.Now(), false
 		}
 		if s.queueInput(buffer) == 0 {
+			consumedBytes, hasBacklog := s.watch.consumedBytes.Load(), s.countUnreadBytes() >= openWindowBytes
 			time.Sleep(interval)
-			remaining -= interval
+			// A Read that gets no CPU time keeps queueInput out, and the receive window closed.
+			if !hasBacklog || s.watch.consumedBytes.Load() != consumedBytes {
+				remaining -= interval
+			}
 		}
 	}
 	return clock.Now(), true

@@ -120,7 +120,9 @@ func handleScan(c *connection, arguments [][]byte) ([]byte, error) {
 	if !c.pipeline.memory.reserveBytes(reservedBytes) {
 		reservedBytes, count = 0, min(count, kvcommand.DefaultScanCount) // COUNT is a hint.
 	}
-	result, err := server.router.Scan(server.socketCtx, cursor, router.ScanOptions{Count: count, MaySkip: options.maySkip, Limits: c.limits, Type: options.valueType})
+	result, err := server.router.Scan(server.socketCtx, cursor, router.ScanOptions{
+		Count: count, MaySkip: options.maySkip, Limits: c.limits, Type: options.valueType, Timeout: server.getRequestTimeout(),
+	})
 	c.pipeline.memory.addBytes(-reservedBytes)
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -66,6 +67,23 @@ func TestScanSkipsAndNamesUnavailablePartitionsOnlyOnRequest(t *testing.T) {
 	client, key := startServer(t, cluster, defaultLimits).dialServer(), string(cluster.FindKey(3))
 	client.sendInput("SET %s value\nSCAN 0\nSCAN 0 skip unavailable COUNT 100\nSCAN 0 SKIP\n", key)
 	client.requireLines(`\+OK`, "-UNAVAILABLE .*partition 0.*", `\*3`, `\$1`, "0", `\*1`, `\$\d+`, key, `\*2`, ":0", ":7", "-ERR .*")
+}
+
+func TestScanOutlastsAFailoverUnderALongLease(t *testing.T) {
+	t.Parallel()
+	limits := defaultLimits
+	limits.requestTimeout = 50 * time.Millisecond
+	f := startServer(t, routertest.Start(t, 1), limits)
+	f.server.SetLease(time.Hour)
+	client := f.dialServer()
+	client.sendInput("SET key value\n")
+	client.requireLines(`\+OK`)
+	f.cluster.Nodes[0].Intercept(func(request *wire.Request) *wire.Response {
+		time.Sleep(4 * limits.requestTimeout)
+		return f.cluster.ApplyRequest(request)
+	})
+	client.sendInput("SCAN 0\nDBSIZE\n")
+	client.requireLines(`\*2`, `\$1`, "0", `\*1`, `\$3`, "key", ":1")
 }
 
 func TestScanRefusesInvalidArguments(t *testing.T) {

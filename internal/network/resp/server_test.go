@@ -19,6 +19,7 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
@@ -41,8 +42,7 @@ func startServer(t testing.TB, cluster *routertest.Cluster, limits limits) *fixt
 	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
 	require.NoError(t, err)
 	f := &fixture{t: t, cluster: cluster, address: listener.Addr().String()}
-	server := newServer(cluster.Config, &transport.Endpoint{ClusterID: cluster.Config.ID, Name: "n0"}, "n0", limits, f.readClock)
-	suspendPauseDetection(server)
+	server := newTestServer(cluster.Config, &transport.Endpoint{ClusterID: cluster.Config.ID, Name: "n0"}, limits, f.readClock)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	t.Cleanup(func() {
@@ -55,8 +55,22 @@ func startServer(t testing.TB, cluster *routertest.Cluster, limits limits) *fixt
 	return f
 }
 
-// suspendPauseDetection keeps a stall of the test process from closing connections. Until stopClock, no clock reading ends a gap.
-func suspendPauseDetection(server *Server) { server.pauses.observedAt.Store(math.MaxInt64) }
+// newTestServer returns a server in which a stall of the test process ends no command and no connection. A requestTimeout or
+// clientTimeout that differs from its default stays in effect.
+func newTestServer(cluster *config.Cluster, endpoint *transport.Endpoint, limits limits, readClock func() time.Duration) *Server {
+	if limits.clientTimeout == defaultLimits.clientTimeout {
+		limits.clientTimeout = time.Hour
+	}
+	server := newServer(cluster, endpoint, "n0", limits, readClock)
+	if limits.requestTimeout == defaultLimits.requestTimeout {
+		server.SetLease(time.Hour) // Unlike requestTimeout, the lease leaves the late age as it is.
+	}
+	server.pauses.observedAt.Store(math.MaxInt64) // Until stopClock, no clock reading ends a gap.
+	return server
+}
+
+// enableRequestTimeout applies the default requestTimeout to later commands.
+func (f *fixture) enableRequestTimeout() { f.server.SetLease(0) }
 
 func (f *fixture) readClock() time.Duration {
 	f.clockGate.RLock()
@@ -156,6 +170,7 @@ func TestErrorsHaveTheirPrefixes(t *testing.T) {
 		})
 	}
 	client, key := f.dialServer(), f.cluster.FindKey
+	f.enableRequestTimeout()
 	client.sendInput("GET %s\nSET %s v\nGET %[2]s\nMGET %[2]s %s\nPUT %s v\n", key(0), key(3), key(1), key(2))
 	client.requireLines("-UNAVAILABLE .*", "-READONLY .*", `\$-1`, "-DAMAGED .*lines", "-UNKNOWN .*lines")
 }
@@ -167,6 +182,7 @@ func TestPartlyAppliedDelIsUnknown(t *testing.T) {
 	client, key := f.dialServer(), f.cluster.FindKey
 	client.sendInput("SET %s v\n", key(1))
 	client.requireLines(`\+OK`)
+	f.enableRequestTimeout()
 	client.sendInput("DEL %[1]s %[2]s\nEXISTS %[2]s\nDEL %[2]s %[1]s\nEXISTS %[2]s\nDEL %[3]s %[1]s\n", key(0), key(1), key(2))
 	client.requireLines("-UNAVAILABLE .*", ":1", "-UNKNOWN DEL was applied to at least 1 of 2 keys: UNAVAILABLE .*", ":0", "-UNKNOWN .*")
 }

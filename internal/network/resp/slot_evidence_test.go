@@ -2,6 +2,7 @@ package resp
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,4 +57,13 @@ func TestKeysDoNotAlwaysIdentifyTheClientOfIORedis(t *testing.T) {
 		"a cluster client that has lost its connection to the owner of foo gets no MOVED while no slot moves")
 	knownbug.ExpectSymptom(t, 241, f.dialBeforeMove("ioredis", listOwnedKeys()).isRedirected("foo"),
 		"a standalone client gets MOVED after the slot of foo has moved")
+}
+
+// The tests with sockets wait for longer than maxRefreshDelay.
+func TestLostSlotIsReportedAfterTheQuietPeriod(t *testing.T) {
+	moves := &slotMoves{foundAt: time.Hour}
+	moves.ownedUntil[0] = moves.foundAt
+	tracker := slotTracker{moves: moves, evidenceBits: requiredEvidenceBits}
+	require.Equal(t, slotUnremarkable, tracker.noteSlot(0, moves, moves.foundAt+time.Second-1))
+	require.Equal(t, slotLost, tracker.noteSlot(0, moves, moves.foundAt+time.Second))
 }

@@ -79,6 +79,7 @@ func TestIsolatedNodeGivesUpItsSlots(t *testing.T) {
 	for _, member := range f.cluster.Members {
 		member.Freeze()
 	}
+	f.enableRequestTimeout()
 	failRequest := func(partition model.PartitionID) {
 		standalone.waitForReply(string(f.cluster.FindKey(partition)), "-UNAVAILABLE")
 	}
@@ -101,6 +102,7 @@ func TestNodeThatIsCutFromAllServersDoesNotAdvertiseItself(t *testing.T) {
 	f.cluster.SetRoute(3, wire.RouteWritable, 1)
 	f.cluster.Nodes[1].Stop()
 	f.cluster.Nodes[2].Stop()
+	f.enableRequestTimeout()
 	client := f.dialServer()
 	for range 2 { // Each pass takes one request timeout, which outlasts a failover.
 		client.sendInput("GET %s\nGET %s\n", f.cluster.FindKey(1), f.cluster.FindKey(2))

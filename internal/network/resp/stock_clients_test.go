@@ -33,7 +33,6 @@ func TestGoRedisWorksWithDefaultOptions(t *testing.T) {
 // go-redis writes a whole pipeline before it reads, and here both directions exceed the socket buffers.
 func TestGoRedisPipelineExceedsSocketBuffers(t *testing.T) {
 	f := startServer(t, routertest.Start(t, 6), defaultLimits)
-	f.server.SetLease(routertest.Timeout) // The request timeout then exceeds the client's.
 	value := strings.Repeat("v", 32<<10)
 	commands, err := f.newRedisClient().Pipelined(t.Context(), func(pipeline redis.Pipeliner) error {
 		for index := range 1000 {

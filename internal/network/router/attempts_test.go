@@ -2,7 +2,9 @@ package router
 
 import (
 	"context"
+	"errors"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -36,6 +38,24 @@ func captureRequests(node *routertest.Node, response *wire.Response) <-chan wire
 		return new(*response)
 	})
 	return requests
+}
+
+// submitUntilSent returns the first attempt and the outcome of a write with a short timeout. It repeats submit if a stall
+// has used up that timeout before an attempt was sent.
+func submitUntilSent(t *testing.T, requests <-chan wire.Request, submit func() <-chan error) (wire.Request, <-chan error) {
+	for deadline := time.Now().Add(routertest.Timeout); time.Now().Before(deadline); {
+		outcome := submit()
+		routertest.WaitUntil(t, func() bool { return len(requests) > 0 || len(outcome) > 0 })
+		if len(requests) > 0 {
+			return <-requests, outcome
+		} else if err := <-outcome; !errors.Is(err, ErrTryAgain) {
+			ended := make(chan error, 1)
+			ended <- err
+			return routertest.Receive(t, requests), ended
+		}
+	}
+	require.FailNow(t, "no attempt was sent")
+	panic("unreachable")
 }
 
 func TestDeadlineHasPassedOnTheSlowestNodeClockAtExpiry(t *testing.T) {
@@ -83,20 +103,25 @@ func TestIncident56UnknownFollowsTheDeadlineOnEveryPath(t *testing.T) {
 			cluster, router := startRouter(t)
 			requests := captureRequests(cluster.Nodes[0], path.response)
 			ctx, cancel := context.WithCancel(t.Context())
-			if path.contextTimeout != 0 {
-				ctx, cancel = context.WithTimeout(ctx, path.contextTimeout)
-			}
 			defer cancel()
 			request := newSet(cluster.FindKey(0))
 			request.Timeout = path.requestTimeout
 			var endTime time.Duration
-			outcome := make(chan error, 1)
-			go func() {
-				_, err := router.Execute(ctx, request)
-				endTime = clock.Now()
-				outcome <- err
-			}()
-			deadline := routertest.Receive(t, requests).Deadline.Time
+			first, outcome := submitUntilSent(t, requests, func() <-chan error {
+				outcome := make(chan error, 1)
+				go func() {
+					ctx, cancel := ctx, context.CancelFunc(func() {})
+					if path.contextTimeout != 0 {
+						ctx, cancel = context.WithTimeout(ctx, path.contextTimeout)
+					}
+					defer cancel()
+					_, err := router.Execute(ctx, request)
+					endTime = clock.Now()
+					outcome <- err
+				}()
+				return outcome
+			})
+			deadline := first.Deadline.Time
 			if path.stop != nil {
 				path.stop(environment{router, cancel})
 			}
@@ -111,6 +136,18 @@ func TestIncident56UnknownFollowsTheDeadlineOnEveryPath(t *testing.T) {
 			require.Less(t, deadline, int64(endTime))
 			requireNoPendingCalls(t, router)
 		})
+	}
+}
+
+// restartTimeouts makes every pending call expire after timeout.
+func restartTimeouts(router *Router, timeout time.Duration) {
+	router.mutex.Lock()
+	defer router.mutex.Unlock()
+	now := clock.Now()
+	for _, element := range slices.Clone(router.timers) {
+		call := element.call
+		call.deadline, call.decreeDeadline = now+timeout, now+timeout
+		router.setWakeTime(call, min(call.wakeTime, call.deadline), now)
 	}
 }
 
@@ -131,18 +168,21 @@ func TestRefusalOfRetryEndsTheWriteOnlyWithProofOfAbsence(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster, router := startRouter(t)
 			attempts, retries := captureRequests(cluster.Nodes[0], nil), captureRequests(cluster.Nodes[1], &test.response)
-			request := newSet(cluster.FindKey(0))
-			request.Timeout = test.timeout
-			outcome := submitRequest(t, router, request)
+			outcome := submitRequest(t, router, newSet(cluster.FindKey(0)))
 			first := routertest.Receive(t, attempts)
 			cluster.SetRoute(0, test.state, 1)
-			require.ErrorIs(t, routertest.Receive(t, outcome), test.expected)
-			if test.state != wire.RouteUnavailable {
+			if test.state == wire.RouteUnavailable {
+				waitForRoute(t, router, 0, test.state)
+			} else {
 				retry := routertest.Receive(t, retries)
 				require.Equal(t, first.Write, retry.Write)
 				require.Equal(t, &model.Retry{First: first.Deadline}, retry.Retry)
 				require.Equal(t, test.state == wire.RouteReadOnly, retry.Deadline == model.Deadline{})
 			}
+			if test.timeout != 0 {
+				restartTimeouts(router, test.timeout)
+			}
+			require.ErrorIs(t, routertest.Receive(t, outcome), test.expected)
 		})
 	}
 }

@@ -21,23 +21,38 @@ const (
 	maxRefusalDelay = 2 * AttemptDuration
 	// unreachableTimeout is the silence after which a node then counts as down.
 	unreachableTimeout = 500 * time.Millisecond
+	// watchLeader runs at least once in watchInterval. Beyond maxWatchGap, the process itself was paused or had no CPU time.
+	watchInterval, maxWatchGap = 250 * time.Millisecond, 500 * time.Millisecond
 )
 
 var errLeaderless = errors.New("no server takes the request, and the metadata service has no leader to appoint one, or is unreachable")
 
 // watchLeader ends, for as long as the metadata service has no leader, the calls that only a new route could complete.
 func (s *subscription) watchLeader() {
-	for delay := leaderlessTimeout; sleep.ForDuration(s.router.ctx, delay) == nil; {
+	for delay := watchInterval; sleep.ForDuration(s.router.ctx, delay) == nil; {
 		s.router.mutex.Lock()
-		if delay = leaderlessTimeout - time.Since(s.leaderSeenAt); delay <= 0 {
-			s.router.probeSilentNodes(clock.Now())
-		}
-		if time.Since(s.leaderSeenAt) >= maxElectionDuration {
-			s.router.failUndeliverableCalls(clock.Now())
-		}
+		delay = s.checkLeader(time.Now())
 		s.router.unlockAndNotify()
-		delay = max(delay, probeInterval)
 	}
+}
+
+// checkLeader is one step of watchLeader, and returns the delay before the next.
+func (s *subscription) checkLeader(now time.Time) time.Duration {
+	silence := s.getLeaderSilence(now)
+	s.leaderSeenAt, s.watchedAt = now.Add(-silence), now
+	if silence >= leaderlessTimeout {
+		s.router.probeSilentNodes(clock.Now())
+	}
+	if silence >= maxElectionDuration {
+		s.router.failUndeliverableCalls(clock.Now())
+	}
+	return min(max(leaderlessTimeout-silence, probeInterval), watchInterval)
+}
+
+// getLeaderSilence returns how long the members have shown no sign of a leader. A process that does not run can receive none,
+// so that time does not count (journal/row-6101-paused-client-reports-no-leader.md).
+func (s *subscription) getLeaderSilence(now time.Time) time.Duration {
+	return max(0, min(now.Sub(s.leaderSeenAt), s.watchedAt.Add(maxWatchGap).Sub(s.leaderSeenAt)))
 }
 
 // probeSilentNodes tells a slow node from a dead one: the former answers an empty batch at once.
@@ -70,7 +85,7 @@ func (r *Router) failUndeliverableCalls(now time.Duration) {
 }
 
 func (r *Router) isLeaderless() bool {
-	return time.Since(r.subscription.leaderSeenAt) >= leaderlessTimeout
+	return r.subscription.getLeaderSilence(time.Now()) >= leaderlessTimeout
 }
 
 // needsLeader reports whether call has had no effect, and only a new route could complete it.

@@ -75,11 +75,38 @@ func TestRefusedWriteWithoutALeaderGetsNoLateAttempt(t *testing.T) {
 	require.Eventually(t, func() bool {
 		router.mutex.Lock()
 		defer router.mutex.Unlock()
-		return time.Since(router.subscription.leaderSeenAt) >= leaderlessTimeout
+		return router.isLeaderless()
 	}, routertest.Timeout, probeInterval)
 	request := newSet(cluster.FindKey(0))
 	request.Timeout = 2 * AttemptDuration
 	startedAt := time.Now()
 	require.ErrorIs(t, executeRequest(t, router, request), ErrUnavailable)
 	require.Greater(t, time.Since(startedAt), AttemptDuration, "the write waits for a new route until its timeout")
+}
+
+func TestPauseOfTheProcessIsNoSignOfAMissingLeader(t *testing.T) {
+	cluster, router := startRouter(t)
+	cluster.SetRoute(0, wire.RouteReconfiguring, 0)
+	waitForRoute(t, router, 0, wire.RouteReconfiguring)
+	submitRequest(t, router, newGet(cluster.FindKey(0)))
+	router.mutex.Lock()
+	defer router.unlockAndNotify()
+	call, now := router.timers[0].call, time.Now()
+	call.attemptsStart -= probeInterval
+
+	router.subscription.leaderSeenAt, router.subscription.watchedAt = now.Add(-time.Minute), now.Add(-time.Minute)
+	require.False(t, router.isLeaderless(), "a timeout precedes the first check after the pause")
+
+	s := &subscription{router: router, leaderSeenAt: now, watchedAt: now}
+	resumedAt := now.Add(time.Minute)
+	for now = resumedAt; ; {
+		delay := s.checkLeader(now)
+		if len(router.timers) == 0 {
+			break
+		}
+		now = now.Add(delay)
+		require.Less(t, now.Sub(resumedAt), maxElectionDuration)
+	}
+	require.Equal(t, maxElectionDuration-maxWatchGap, now.Sub(resumedAt))
+	require.ErrorIs(t, call.err, errLeaderless)
 }

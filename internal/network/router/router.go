@@ -148,6 +148,9 @@ func (r *Router) WaitForRoutes(ctx context.Context) error {
 	case <-ctx.Done():
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
+		if r.hasRoutes() { // The process has stalled, and both cases were ready.
+			return nil
+		}
 		return fmt.Errorf("%w: %w: %w", ErrTryAgain, r.noRoutesErr, ctx.Err())
 	}
 }

@@ -88,7 +88,7 @@ func TestRouterStartsAtFirstRequest(t *testing.T) {
 	router := newRouter(t, cluster, testConfig)
 	require.Nil(t, router.routes)
 	require.NoError(t, executeRequest(t, router, newSet(cluster.FindKey(1))))
-	require.EqualValues(t, 1, cluster.Nodes[1].RequestCount.Load())
+	require.EqualValues(t, 1, cluster.Nodes[1].CountTimelyRequests())
 }
 
 func TestFinalStatusIsNotRetried(t *testing.T) {
@@ -186,7 +186,7 @@ func TestLostConnectionRetriesWritesAndReads(t *testing.T) {
 	node.Start()
 	require.NoError(t, routertest.Receive(t, write))
 	require.NoError(t, routertest.Receive(t, read))
-	require.EqualValues(t, 4, node.RequestCount.Load())
+	require.EqualValues(t, 4, node.CountTimelyRequests())
 	require.Equal(t, 1, cluster.GetApplyCount(key))
 	requireNoPendingCalls(t, router)
 }
@@ -201,7 +201,7 @@ func TestFailoverFromFrozenNodeRetriesWritesAndReads(t *testing.T) {
 	cluster.SetRoute(0, wire.RouteWritable, 1)
 	require.NoError(t, routertest.Receive(t, read))
 	require.NoError(t, routertest.Receive(t, write))
-	require.EqualValues(t, 2, cluster.Nodes[1].RequestCount.Load())
+	require.EqualValues(t, 2, cluster.Nodes[1].CountTimelyRequests())
 	require.Equal(t, 1, cluster.GetApplyCount(key))
 	requireNoPendingCalls(t, router)
 }
@@ -216,9 +216,10 @@ func TestTimeoutCancellationAndCloseTellSentFromUnsent(t *testing.T) {
 
 	require.ErrorIs(t, executeRequest(t, router, withTimeout(newSet(unsentKey))), ErrTryAgain)
 	require.ErrorIs(t, executeRequest(t, router, withTimeout(newGet(sentKey))), ErrTryAgain)
-	request := newSet(sentKey)
+	attempts, request := captureRequests(node, nil), newSet(sentKey)
 	request.Timeout = time.Second
-	require.ErrorIs(t, executeRequest(t, router, request), ErrUnknown)
+	_, outcome := submitUntilSent(t, attempts, func() <-chan error { return submitRequest(t, router, request) })
+	require.ErrorIs(t, routertest.Receive(t, outcome), ErrUnknown)
 
 	ctx, cancel := context.WithCancel(t.Context())
 	node.Intercept(func(*wire.Request) *wire.Response { cancel(); return nil })
@@ -270,7 +271,7 @@ func TestPartlyWrittenBatchIsRetried(t *testing.T) {
 		return count, errors.Join(errors.New("injected error"), conn.Close())
 	})
 	require.NoError(t, executeRequest(t, router, newSet(cluster.FindKey(0))))
-	require.EqualValues(t, 1, cluster.Nodes[0].RequestCount.Load())
+	require.EqualValues(t, 1, cluster.Nodes[0].CountTimelyRequests())
 }
 
 func TestWriteBehindStalledSocketMovesToNewPrimary(t *testing.T) {

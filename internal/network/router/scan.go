@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
@@ -45,6 +46,8 @@ type ScanOptions struct {
 	Limits *credentials.Limits
 	// Type, unless it is model.TypeNone, hides the keys of other types.
 	Type model.ValueType
+	// Timeout is the Request.Timeout of each page.
+	Timeout time.Duration
 }
 
 // Scan returns about Count keys from cursor on, in partition and key order. It may return no keys before the end. It
@@ -91,7 +94,7 @@ func (r *Router) ScanPage(ctx context.Context, cursor Cursor, options ScanOption
 	if cursor.Key, exists = options.Limits.SeekKey(cursor.Key); !exists {
 		return &wire.Response{}, nil
 	}
-	request := Request{Operation: wire.OperationScan, Key: cursor.Key, Partition: cursor.Partition, scanLimit: options.Count}
+	request := Request{Operation: wire.OperationScan, Key: cursor.Key, Partition: cursor.Partition, scanLimit: options.Count, Timeout: options.Timeout}
 	if options.Type != model.TypeNone {
 		request.Value = []byte{byte(options.Type)}
 	}

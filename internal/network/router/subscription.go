@@ -50,8 +50,10 @@ type subscription struct {
 	source *routeStream
 	// searchStart is when the last stream from a leader ended, or the subscription began.
 	searchStart time.Time
-	// leaderSeenAt is when a leader last replied or a member named one, or when the subscription began.
+	// leaderSeenAt is when a leader last replied or a member named one, or when the subscription began. Each pause of the process delays it.
 	leaderSeenAt time.Time
+	// watchedAt is when watchLeader last ran, or when the subscription began.
+	watchedAt time.Time
 	// leaderRepliedAt is when a listed leader last replied, or zero.
 	leaderRepliedAt time.Time
 }
@@ -90,7 +92,8 @@ func (s *routeStream) yieldsToFollower() bool { return s == nil || s.isLeaderles
 func (r *Router) SetDirectory(directory *discovery.Directory) { r.directory = directory }
 
 func startSubscription(router *Router) {
-	subscription := &subscription{router: router, directory: router.directory, searchStart: time.Now(), leaderSeenAt: time.Now()}
+	now := time.Now()
+	subscription := &subscription{router: router, directory: router.directory, searchStart: now, leaderSeenAt: now, watchedAt: now}
 	router.subscription = subscription
 	go subscription.watchLeader()
 	if subscription.directory == nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
+	"github.com/pinecrest-freight/salvor/internal/testing/stalltest"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
@@ -73,7 +74,11 @@ func TestEachRoleOpensOnlyItsChannels(t *testing.T) {
 		endpoint, actual := newSecureEndpoint(t, cluster, dialer.name, dialer.credentialName), map[Channel]string{}
 		for channel := ChannelLive; channel <= ChannelRaft; channel++ {
 			for name, address := range addresses {
-				if conn, err := endpoint.Dial(t.Context(), name, address, channel); err != nil {
+				var conn net.Conn
+				if err := stalltest.RepeatAfterStall(func() (err error) {
+					conn, err = endpoint.Dial(t.Context(), name, address, channel)
+					return err
+				}); err != nil {
 					require.ErrorIs(t, err, ErrMismatch)
 				} else {
 					requireEcho(t, conn)

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/time/rate"
 )
 
-const testTimeout = 20 * time.Second
+const testTimeout = 2 * time.Minute
 
 var dialingEndpoint = &Endpoint{ClusterID: "cluster", Name: "n0", Logger: slog.New(slog.DiscardHandler)}
 

@@ -7,7 +7,6 @@ import (
 )
 
 func TestPageRemovesItsDamageReportAfterTheApproval(t *testing.T) {
-	t.Parallel()
 	leader, handler, path := newTestHandler(t)
 	leader.hasLostBlock.Store(true)
 	shown := openPage(t, handler, path)

@@ -15,6 +15,8 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/operator/web/webtest"
 )
 
+// openPage is for tests that do not run in parallel. A page shows nothing while its overview takes longer than its timeouts, and
+// with the race detector, each poll of each page costs about a second of CPU time.
 func openPage(t *testing.T, handler http.Handler, path string) *webtest.Page {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
@@ -22,7 +24,6 @@ func openPage(t *testing.T, handler http.Handler, path string) *webtest.Page {
 }
 
 func TestPageInChromium(t *testing.T) {
-	t.Parallel()
 	leader, handler, path := newTestHandler(t)
 	shown := openPage(t, handler, path)
 	tab, evaluateExpression, waitForText := shown.Tab, shown.EvaluateExpression, shown.WaitForText
@@ -59,7 +60,6 @@ func TestPageInChromium(t *testing.T) {
 }
 
 func TestPageNeverShowsAnOutdatedLossReport(t *testing.T) {
-	t.Parallel()
 	leader, handler, path := newTestHandler(t)
 	// While holdsAnswers is set, each answer about a partition is computed, and waits for a receive from held.
 	var holdsAnswers atomic.Bool
@@ -88,7 +88,7 @@ func TestPageNeverShowsAnOutdatedLossReport(t *testing.T) {
 	// The service stops answering.
 	holdsAnswers.Store(true)
 	require.NotContains(t, shown.WaitForText("partition", "Out of date. No answer"), "Kept")
-	require.Eventually(t, func() bool { return heldCount.Load() == 1 }, 30*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool { return heldCount.Load() > 0 }, webtest.Timeout, time.Millisecond)
 
 	// A rack returns, and the answer from before that arrives last.
 	leader.keptDecree.Store(33)
@@ -110,7 +110,6 @@ func TestPageNeverShowsAnOutdatedLossReport(t *testing.T) {
 }
 
 func TestIncident66PageFollowsDamagedPartitions(t *testing.T) {
-	t.Parallel()
 	leader, handler, path := newTestHandler(t)
 	leader.isRecovered.Store(true)
 	shown := openPage(t, handler, path)

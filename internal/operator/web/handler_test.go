@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/operator/web/webtest"
 )
 
 const (
@@ -34,6 +36,23 @@ type fakeLeader struct {
 	// diagnosis, if it is set, replaces the single loss report.
 	diagnosis atomic.Pointer[api.Diagnosis]
 }
+
+// getPartitionLists returns the encoded answer to api.PathPartitions for each value of hasLostBlock.
+var getPartitionLists = sync.OnceValue(func() map[bool][]byte {
+	partitions := make([]api.Partition, partitionCount)
+	for index := range partitions {
+		partitions[index].State = "healthy"
+		if index%8 == 0 {
+			partitions[index].State = "dead"
+		}
+	}
+	lists := map[bool][]byte{}
+	for _, hasLostBlock := range []bool{false, true} {
+		partitions[1].Damaged = hasLostBlock
+		lists[hasLostBlock], _ = json.Marshal(api.PartitionList{Partitions: partitions}) // It has no value that can fail.
+	}
+	return lists
+})
 
 func (l *fakeLeader) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
 	request := api.Request{Partition: new(model.PartitionID)}
@@ -62,15 +81,8 @@ func (l *fakeLeader) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Req
 		}
 		response = status
 	case path == api.PathPartitions:
-		partitions := make([]api.Partition, partitionCount)
-		for index := range partitions {
-			partitions[index].State = "healthy"
-			if index%8 == 0 {
-				partitions[index].State = "dead"
-			}
-		}
-		partitions[1].Damaged = l.hasLostBlock.Load()
-		response = api.PartitionList{Partitions: partitions}
+		_, _ = writer.Write(getPartitionLists()[l.hasLostBlock.Load()])
+		return
 	case path == api.PathDiagnose && l.isRecovered.Load():
 		response = api.Diagnosis{}
 	case path == api.PathDiagnose && l.diagnosis.Load() != nil:
@@ -100,7 +112,9 @@ func newTestHandler(t *testing.T) (leader *fakeLeader, handler http.Handler, pat
 	t.Cleanup(server.Close)
 	cluster := config.NewCluster(partitionCount)
 	cluster.Metas = []config.Meta{{Name: "m0", AdminAddress: server.Listener.Addr().String()}}
-	handler, path = NewHandler(admin.NewClient(cluster), cluster)
+	client := admin.NewClient(cluster)
+	client.RequestTimeout = webtest.Timeout
+	handler, path = NewHandler(client, cluster)
 	return leader, handler, path
 }
 

@@ -25,7 +25,6 @@ func newMassDiagnosis(emptyPartition int) *api.Diagnosis {
 }
 
 func TestPageRanksLossesAndKeepsTheFocus(t *testing.T) {
-	t.Parallel()
 	leader, handler, path := newTestHandler(t)
 	leader.diagnosis.Store(newMassDiagnosis(1100))
 	shown := openPage(t, handler, path)

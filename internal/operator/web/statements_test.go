@@ -12,7 +12,6 @@ import (
 )
 
 func TestPageShowsWhatLimitsADiagnosis(t *testing.T) {
-	t.Parallel()
 	leader, handler, path := newTestHandler(t)
 	leader.diagnosis.Store(&api.Diagnosis{
 		Unresponsive: []string{"n2"}, Conditions: []api.Condition{api.NewCondition(api.ConditionArchiveUnreadable, "n4", "access denied")},
@@ -38,7 +37,6 @@ func TestPageShowsWhatLimitsADiagnosis(t *testing.T) {
 }
 
 func TestPageShowsUnknownValuesAsUnknownWithoutAQuorum(t *testing.T) {
-	t.Parallel()
 	_, handler, path := newTestHandler(t)
 	shown := openPage(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path != path+"api/overview" {

@@ -17,8 +17,8 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// Timeout bounds every wait of a test that is expected to end sooner.
-const Timeout = 20 * time.Second
+// Timeout bounds every wait of a test. It only ends a hang, so it exceeds any stall of a busy machine.
+const Timeout = 2 * time.Minute
 
 // Cluster has three members and three nodes. At first m0 leads, and node p mod 3 serves partition p.
 type Cluster struct {
@@ -27,6 +27,8 @@ type Cluster struct {
 	Nodes   []*Node
 	// AcceptedCount counts the connections that all processes have accepted.
 	AcceptedCount atomic.Int64
+	// LateAttemptCount counts the attempts that ApplyRequest has refused because their deadline had passed. A stall causes them.
+	LateAttemptCount atomic.Int64
 
 	t testing.TB
 	// mutex guards the fields below, and those of Member.

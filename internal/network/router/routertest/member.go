@@ -1,6 +1,7 @@
 package routertest
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -120,6 +121,9 @@ func (c *Cluster) SetRoutes(routes []wire.Route, nodes ...wire.NodeAddress) {
 	defer c.mutex.Unlock()
 	for _, route := range routes {
 		c.routes[route.Partition] = route
+	}
+	for _, node := range nodes { // A client that subscribes again gets the new addresses too.
+		c.addresses = append(slices.DeleteFunc(c.addresses, func(known wire.NodeAddress) bool { return known.Node == node.Node }), node)
 	}
 	for _, member := range c.Members {
 		if member.isIsolated {

@@ -57,6 +57,11 @@ func (n *Node) WaitForRequests(count int64) {
 	WaitUntil(n.cluster.t, func() bool { return n.RequestCount.Load() >= count })
 }
 
+// CountTimelyRequests is RequestCount without the late attempts, for a test in which only this node applies writes.
+func (n *Node) CountTimelyRequests() int64 {
+	return n.RequestCount.Load() - n.cluster.LateAttemptCount.Load()
+}
+
 func (n *Node) serveClient(conn *transport.Conn) {
 	var batch wire.ResponseBatch
 	for {
@@ -101,6 +106,9 @@ func (c *Cluster) ApplyRequest(request *wire.Request) *wire.Response {
 	switch {
 	case isApplied:
 	case request.Deadline.Time <= int64(clock.Now()) || request.ID < c.lastAttempts[key]:
+		if request.Deadline.Time != 0 && request.ID == c.lastAttempts[key] {
+			c.LateAttemptCount.Add(1)
+		}
 		return &wire.Response{Status: wire.StatusTryAgain, Finding: model.FindingAbsent}
 	default:
 		response = *c.runRequest(request)

@@ -14,6 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// Timeout bounds every wait of a test. It only ends a hang, so it exceeds any stall of a busy machine.
+const Timeout = 2 * time.Minute
+
 // startBrowser returns a tab of a Chromium that can resolve no host name.
 func startBrowser(t *testing.T) context.Context {
 	path, err := exec.LookPath("chromium")
@@ -21,10 +24,10 @@ func startBrowser(t *testing.T) context.Context {
 		t.Skip("chromium is not on PATH")
 	}
 	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(context.Background(), 5*Timeout)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(path), chromedp.WindowSize(1280, 900), chromedp.DisableGPU, chromedp.WSURLReadTimeout(time.Minute),
+		chromedp.ExecPath(path), chromedp.WindowSize(1280, 900), chromedp.DisableGPU, chromedp.WSURLReadTimeout(Timeout),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...)
 	t.Cleanup(cancel)
@@ -59,7 +62,7 @@ func (p *Page) WaitForText(id, expected string) (text string) {
 	require.Eventually(p.t, func() bool {
 		text = p.EvaluateExpression(fmt.Sprintf("document.getElementById(%q).textContent", id))
 		return strings.Contains(text, expected)
-	}, 30*time.Second, 20*time.Millisecond, "#%s lacks %q", id, expected)
+	}, Timeout, 20*time.Millisecond, "#%s lacks %q", id, expected)
 	return text
 }
 
@@ -67,5 +70,5 @@ func (p *Page) WaitForText(id, expected string) (text string) {
 func (p *Page) WaitForValue(expression, expected string) {
 	p.t.Helper()
 	require.Eventually(p.t, func() bool { return p.EvaluateExpression(expression) == expected },
-		30*time.Second, 20*time.Millisecond, "%s is not %q", expression, expected)
+		Timeout, 20*time.Millisecond, "%s is not %q", expression, expected)
 }
