@@ -185,6 +185,8 @@ func (r *replayRun) checkExpiry(key *replayedKey) model.ReplayResult {
 		return model.ReplayUnrecordedWrite // A PERSIST may have changed nothing, and another write may have kept the absence of an expiry.
 	case key.isUnchanged && !key.hasLaterExpiry:
 		return model.ReplayApplied
+	case key.Type == model.TypeString && key.Inheritance.Value.HasFlag(model.AssignmentFollowsExpiry) && !key.isWritten && !r.hasLostExpiryPassed(key):
+		return model.ReplayReplacedKey // The lost expiry would have kept the value that the later writes lack.
 	case !key.isSkipped && r.mayLackInheritance(assignment) && r.expiresBeforeLostExpiry(key):
 		return model.ReplayInheritedExpiry
 	case key.isSkipped || !r.lacksLostExpiry(key):

@@ -22,6 +22,9 @@ func (k *Key) SetInheritance(inheritance model.Inheritance) {
 func (k *Key) UpdateString(value []byte) {
 	inheritance := k.GetInheritance()
 	inheritance.Value = inheritance.Value.AddFlag(model.AssignmentIsModified)
+	if k.record.IsRemoved && k.record.Type == model.TypeNone && inheritance.Value != 0 && inheritance.Value.MayPrecedeLoss(k.transaction.source.GetFirstDecreeAfterLoss()) {
+		inheritance.Value |= model.AssignmentFollowsExpiry // A merge turns an expired record into a delete.
+	}
 	prefix := k.record.SharedPrefix
 	k.SetString(value, k.GetExpiry())
 	k.SetInheritance(inheritance)

@@ -193,3 +193,23 @@ func TestLostDeleteIsListedAfterAFurtherWriteOfItsExpiredKey(t *testing.T) {
 		}
 	}
 }
+
+// The kept expiry passes before the later writes.
+func TestLostExtensionOfAStringThatHasExpiredAndBeenExtendedAgain(t *testing.T) {
+	for _, test := range []struct{ kept, lost, later, expected string }{
+		{"SET k old PXAT 2000", "PERSIST k;", "APPEND k x", "undecidable => x -1"},
+		{"SET k 5 PXAT 2000", "PEXPIREAT k 8000;", "INCR k; PEXPIREAT k 9000, INCR k", "undecidable => 2 9000"},
+		{"SET k 5 PXAT 2000", "PEXPIREAT k 2500;", "INCR k; PEXPIREAT k 9000", "changed_since => 1 9000"},
+		{"SET k 5 PXAT 2000", "PERSIST k;", "INCR k, SET k 7", "changed_since => 7 -1"},
+		{"SET k 5 PXAT 5000", "PERSIST k;", "INCR k", "applied => 6 -1"},
+		{"", "INCR k, PEXPIREAT k 8000;", "INCR k", "applied applied => 2 8000"},
+	} {
+		p := newTestPartition(t)
+		p.runScript(test.kept)
+		p.loseWrites(test.lost, false)
+		p.env.CommittedTime = 3000
+		p.runScript(test.later)
+		require.Equal(t, test.expected, p.replayItems(Options{})+" => "+p.runCommands(stringQuery), "%+v", test)
+		p.cluster.Close()
+	}
+}

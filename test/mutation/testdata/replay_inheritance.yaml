@@ -154,3 +154,9 @@
   replacement: 'false'
   package: operator/replay
   test: TestImportWhoseSkippedValuesExceedAnEntry
+- name: string_that_replaces_an_expired_one_is_flagged
+  file: kv/transaction/inheritance.go
+  text: 'inheritance.Value |= model.AssignmentFollowsExpiry'
+  replacement: ''
+  package: operator/replay
+  test: TestLostExtensionOfAStringThatHasExpiredAndBeenExtendedAgain
