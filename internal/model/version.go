@@ -104,6 +104,8 @@ const (
 	StoredDisputeVersion ClusterVersion = 5
 	// HeldApprovalVersion permits the metadata's revision of the newest approval that a proof could omit.
 	HeldApprovalVersion ClusterVersion = 5
+	// ExpiredDeletionVersion permits wire.ChangeRequest.IsExpired.
+	ExpiredDeletionVersion ClusterVersion = 5
 	// SwappedNodesVersion permits a metadata command that exchanges the IDs of two nodes.
 	SwappedNodesVersion ClusterVersion = 5
 	// ProvenHistoryVersion permits the metadata's copy of a forced rebuild's definition, and a history in the change of a record.

@@ -40,7 +40,7 @@ func (p *Pipeline) CanHoldApproval() bool {
 func (p *Pipeline) IsWithholdingApproval() bool { return p.mayOmitApproval() && !p.CanHoldApproval() }
 
 // MayRecordDeletion reports whether the nodes can confirm the deletion of approved blocks. Reads apply that at once.
-// A primary of an earlier release asks for it without a confirmation, and its postponed request would ignore the copies that return.
+// Before model.HeldApprovalVersion, no assignment awaits the holders of a deletion, so a postponement would protect nothing.
 func (p *Pipeline) MayRecordDeletion() bool {
 	return p.State.Roster == nil || !p.GetDefinition().HasVersion(model.HeldApprovalVersion) || p.CanConfirm(p.State.Roster)
 }

@@ -10,13 +10,14 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
-// listPendingBlocks returns the approved blocks that the server of found still lacks. No loss report has them.
+// listPendingBlocks returns the approved blocks that the server of found still lacks, and that are not deleted. No loss report has them.
 func (s *Surveyor) listPendingBlocks(found *Evaluation) (blocks []model.LostBlock) {
 	if len(found.Record.AcceptedBlocks) == 0 || s.partitions.GetActiveServer(found.Record.Partition) == nil {
 		return nil
 	}
+	pending := found.Record.ListApprovalsWithoutDeletion()
 	for _, server := range s.listReadSources(found) {
-		blocks = slices.DeleteFunc(slices.Clone(server.LostBlocks), func(block model.LostBlock) bool { return !found.Record.IsAccepted(block) })
+		blocks = slices.DeleteFunc(slices.Clone(server.LostBlocks), func(block model.LostBlock) bool { return !block.IsIn(pending) })
 	}
 	return blocks
 }

@@ -359,8 +359,10 @@ func (r *Replica) AppendChanges(changes []wire.ChangeRequest) []wire.ChangeReque
 	switch {
 	case r.primary != nil:
 		r.listPrimaryChanges(add)
-		if deletion := r.primary.applier.GetRequestedDeletion(); deletion != nil {
-			add(wire.ChangeRequest{Kind: wire.ChangeDeletion, Deletion: deletion, Page: r.primary.applier.FindUnstagedPage()})
+		if applier := &r.primary.applier; applier.GetRequestedDeletion() != nil {
+			add(wire.ChangeRequest{
+				Kind: wire.ChangeDeletion, Deletion: applier.GetRequestedDeletion(), Page: applier.FindUnstagedPage(), IsExpired: applier.IsRequestExpired(),
+			})
 		}
 	case r.assembly != nil && r.assembly.complete && r.grant.Role == model.RoleAssembler:
 		add(wire.ChangeRequest{Kind: wire.ChangeAssembled, Since: r.grant.Since})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -179,25 +180,82 @@ func TestQuorumThatIsLostDuringTheLastAttemptRepeatsIt(t *testing.T) {
 	})
 }
 
-// The primary has asked for the deletion with a quorum, and the leader receives that request without one.
-func TestPostponedDeletionIgnoresACopyThatReturns(t *testing.T) {
-	runScript(t, sim.Options{Nodes: 9, Configure: keepEntriesInLog}, func(s *scenario) {
-		require.NoError(s.t, s.SetSettings("mark_holders=0", "replace_after=1h", "replace_lone_after=1h"))
-		s.writeTable(60)
+// approveWithoutDeletion has a request the deletion of a block that only c has intact. The leader receives no such request until Filter is reset.
+func (s *scenario) approveWithoutDeletion() (writes []*sim.Call) {
+	require.NoError(s.t, s.SetSettings("mark_holders=0", "replace_after=1h", "replace_lone_after=1h"))
+	writes = s.writeTable(60)
+	s.dropReplica(s.c)
+	s.loseBlock(0)
+	s.dropChanges(s.a.Address(), wire.ChangeDeletion)
+	s.approveLoss(0, s.diagnosePartition(0).Loss)
+	s.Run(observationPeriod)
+	return writes
+}
+
+// The primary has asked for the deletion with a quorum, and the leader cannot record it at once.
+func TestDelayedDeletionRepeatsTheLastAttempt(t *testing.T) {
+	postpone := func(s *scenario, returning *sim.Node) {
+		s.Run(s.Config.Settings.IsolationTimeout)
+		require.Empty(s.t, s.GetRecord(0).Deletions, "the leader records no deletion without a quorum")
+		s.startNodes(returning)
+	}
+	delays := map[string]func(s *scenario, returning *sim.Node){
+		"postponed": func(s *scenario, returning *sim.Node) {
+			s.Filter = nil
+			postpone(s, returning)
+		},
+		"expired only for the leader": func(s *scenario, returning *sim.Node) {
+			s.Filter = nil
+			interceptMessages(s, s.a.Address(), sim.Meta, sim.Deliver, func(heartbeat *wire.Heartbeat) bool {
+				for index := range heartbeat.Changes {
+					heartbeat.Changes[index].IsExpired = false
+				}
+				return false
+			})
+			postpone(s, returning)
+		},
+		"received by the next leader": func(s *scenario, returning *sim.Node) {
+			s.startNodes(returning)
+			s.ElectLeader()
+			s.Run(2 * s.Config.Settings.Lease)
+			s.Filter = nil
+		},
+	}
+	for name, isIntact := range map[string]bool{"intact copy": true, "spare": false} {
+		t.Run(name, func(t *testing.T) {
+			runVariants(t, sim.Options{Nodes: 9, Configure: keepEntriesInLog}, delays, func(s *scenario, delay func(*scenario, *sim.Node)) {
+				others := s.listNodesExcept(s.a, s.b, s.c)
+				writes := s.approveWithoutDeletion()
+				s.cutPower(others...)
+				s.Run(2 * s.Config.Settings.Lease)
+				if isIntact {
+					delay(s, s.c)
+					s.Run(2 * observationPeriod)
+					require.Empty(s.t, s.GetRecord(0).Deletions)
+					s.requireValues(writes...)
+				} else {
+					delay(s, others[0])
+					s.waitUntil("the block is deleted", func() bool { return len(s.GetRecord(0).Deletions) > 0 })
+					s.Run(observationPeriod)
+					s.requireAbsent(writes[0])
+				}
+			})
+		})
+	}
+}
+
+// Cluster version 4 records a deletion without a quorum. The flush that removes the block from the primary waits for one.
+func TestDiagnosisCallsNoDeletedBlockRepairable(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 9, Version: model.HeldApprovalVersion - 1, Configure: keepEntriesInLog}, func(s *scenario) {
 		others := s.listNodesExcept(s.a, s.b, s.c)
-		s.dropReplica(s.c)
-		s.loseBlock(0)
-		s.dropChanges(s.a.Address(), wire.ChangeDeletion)
-		s.approveLoss(0, s.diagnosePartition(0).Loss)
-		s.Run(observationPeriod)
+		writes := s.approveWithoutDeletion()
+		require.Len(s.t, s.diagnosePartition(0).PendingBlocks, 1)
 		s.cutPower(others...)
 		s.Run(2 * s.Config.Settings.Lease)
 		s.Filter = nil
 		s.Run(s.Config.Settings.IsolationTimeout)
-		require.Empty(s.t, s.GetRecord(0).Deletions, "the leader records no deletion without a quorum")
-		s.startNodes(s.c)
-		s.Run(observationPeriod)
-		knownbug.ExpectSymptom(s.t, 5103, len(s.GetRecord(0).Deletions) > 0, "keys are deleted although their intact copy has returned")
+		s.requireAbsent(writes[0])
+		require.Empty(s.t, s.diagnosePartition(0).PendingBlocks)
 	})
 }
 

@@ -123,7 +123,25 @@
   text: '!p.MayRecordDeletion()'
   replacement: 'false'
   package: testing/incident
-  test: TestPostponedDeletionIgnoresACopyThatReturns
+  test: TestDelayedDeletionRepeatsTheLastAttempt
+- name: postponed_deletion_expires
+  file: meta/planner/serving_deletion.go
+  text: 'request.IsExpired = !request.Deletion.IsRetroactive'
+  replacement: ''
+  package: testing/incident
+  test: TestDelayedDeletionRepeatsTheLastAttempt
+- name: unanswered_deletion_expires
+  file: node/replica/replica.go
+  text: 'IsExpired: applier.IsRequestExpired()'
+  replacement: 'IsExpired: false'
+  package: testing/incident
+  test: TestDelayedDeletionRepeatsTheLastAttempt
+- name: deleted_block_is_not_pending
+  file: meta/diagnosis/pending_approval.go
+  text: 'found.Record.ListApprovalsWithoutDeletion()'
+  replacement: 'found.Record.AcceptedBlocks'
+  package: testing/incident
+  test: TestDiagnosisCallsNoDeletedBlockRepairable
 - name: unheld_deletion_is_not_assigned
   file: meta/state/held_log.go
   text: 'len(next.Deletions) > 0 &&'
