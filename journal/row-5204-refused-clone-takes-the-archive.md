@@ -22,4 +22,21 @@ Comparing the lineages of earlier epochs needs no marker, but would refuse a pro
 
 **Cost.** One small object, and a listing when a new server's record does not show the archived end to be valid.
 
-**Limit.** A clone that could not reach the store before such an event has no marker (`TestCloneThatFirstReachesTheStoreAfterAnApproval`). That stays open.
+## A clone that reaches the store late
+
+A clone that could not reach the store before such an event has no marker. So the evidence itself must outlast the event (`TestCloneThatReachesTheStoreLateIsRefused`).
+
+| Event without the store | Evidence |
+| --- | --- |
+| An approval after a recovery | The record keeps the proven seals that precede an approved one, in `ProvenEnds`. No approval gives up an entry that one of them has made void. This also refuses a clone of an idle, approved partition, whose first seal inherited the approval |
+| A proven rebuild | The archive's last entry has a ballot that the lineage lacks. A write needs a confirmed ballot, so this refuses no cluster for a leadership that was never confirmed |
+
+**Cost.** At most eight small elements in the record of a partition that has had an approval, from cluster version 5.
+
+**What stays open** (`TestCloneWithoutEvidenceTakesTheArchive`).
+
+- The clone's first recovery is an approval whose report could not read the archive. **No fix exists:** its members and disks are those of the original after it has lost the same disks, and the test runs both.
+  The archive must follow that original, or a restore would return the writes that the approval has abandoned. The report warns that it abandons archived writes. The same holds for a forced rebuild.
+- The clone has had four recoveries with writes between them, so the seal that excludes the archived entries is pruned. An original whose store was down for as long has the same record. Refusing every end that the record cannot
+  show to be valid would therefore stop the archive of such an original for good. Pruned seals could join `ProvenEnds`, but that only raises the count, and enlarges every record. A fix needs the leader to prune no seal before the archive
+  has it, which is unbounded while the store is down.

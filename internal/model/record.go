@@ -116,6 +116,8 @@ type Record struct {
 	MissedSeals []MissedSeal
 	// ReturnedEnds has Last of the newest contradictions with IsCovered, which the history has stored. It needs ReturnedWritesVersion.
 	ReturnedEnds []Position
+	// ProvenEnds lists the newest ones, oldest first. It needs ProvenEndVersion.
+	ProvenEnds []ProvenEnd
 }
 
 // FindCopy returns node's element of Copies, or nil.

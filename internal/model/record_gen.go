@@ -197,8 +197,8 @@ func (z *LeaseHolder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 30
-	o = append(o, 0xdc, 0x0, 0x1e)
+	// array header, size 31
+	o = append(o, 0xdc, 0x0, 0x1f)
 	o = msgp.AppendUint32(o, uint32(z.Partition))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o, err = z.Revision.MarshalMsg(o)
@@ -347,6 +347,14 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.ReturnedEnds[za0013].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "ReturnedEnds", za0013)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ProvenEnds)))
+	for za0014 := range z.ProvenEnds {
+		o, err = z.ProvenEnds[za0014].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ProvenEnds", za0014)
 			return
 		}
 	}
@@ -896,6 +904,27 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0027 uint32
+		zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ProvenEnds")
+			return
+		}
+		if cap(z.ProvenEnds) >= int(zb0027) {
+			z.ProvenEnds = (z.ProvenEnds)[:zb0027]
+		} else {
+			z.ProvenEnds = make([]ProvenEnd, zb0027)
+		}
+		for za0014 := range z.ProvenEnds {
+			bts, err = z.ProvenEnds[za0014].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ProvenEnds", za0014)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -973,6 +1002,10 @@ func (z *Record) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0013 := range z.ReturnedEnds {
 		s += z.ReturnedEnds[za0013].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0014 := range z.ProvenEnds {
+		s += z.ProvenEnds[za0014].Msgsize()
 	}
 	return
 }

@@ -1,6 +1,6 @@
 package model
 
-//msgp:vartuple Seal MissedSeal
+//msgp:vartuple Seal MissedSeal ProvenEnd
 
 // Pruning tells which seals were removed between a seal and its predecessor in Record.Seals.
 type Pruning uint8
@@ -40,6 +40,18 @@ type MissedSeal struct {
 // Excludes reports whether the entry at position is void.
 func (s MissedSeal) Excludes(position Position) bool {
 	return position.Ballot < s.Fence && position.Decree > s.Decree
+}
+
+// ProvenEnd is a proven seal that an approved one has followed, and may have subsumed. No entry beyond Decree with a ballot from First
+// up to, and excluding, Fence was acknowledged, so no later approval has given one up.
+type ProvenEnd struct {
+	First, Fence Ballot
+	Decree       Decree
+}
+
+// Excludes reports whether the proof has made the entry at position void.
+func (e ProvenEnd) Excludes(position Position) bool {
+	return e.First <= position.Ballot && position.Ballot < e.Fence && position.Decree > e.Decree
 }
 
 // LastSeal returns the newest seal.

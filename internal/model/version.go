@@ -118,6 +118,8 @@ const (
 	HolderPingVersion ClusterVersion = 5
 	// MissedSealVersion permits Record.MissedSeals.
 	MissedSealVersion ClusterVersion = 5
+	// ProvenEndVersion permits Record.ProvenEnds.
+	ProvenEndVersion ClusterVersion = 5
 	// LinkCheckVersion permits wire.Fence.ProbedPeers and ProbedMembers, and with them the fields of the reply.
 	LinkCheckVersion ClusterVersion = 5
 	// AwaitedCopyVersion permits Evidence.Awaited and wire.Assignment.DownNodes.

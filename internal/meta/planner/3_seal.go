@@ -30,6 +30,9 @@ func (p *Planner) newSealedRecord(
 		// The decision may count on the entries of a stale copy, which only an old seal shows to be valid.
 		next.Seals = metastate.AppendSealWithoutPruning(record, seal)
 	}
+	if next.LastSeal().Approved && p.Definition.HasVersion(model.ProvenEndVersion) {
+		next.ProvenEnds = metastate.AppendProvenEnds(record, seal)
+	}
 	if event.Loss != nil {
 		next.LostThrough, next.AcceptedBlocks = max(record.LostThrough, event.Loss.Last), AcceptBlocks(record, event.Loss.Blocks)
 		// A copy that misses the oldest ranges keeps writes that were given up, until its next checkpoint.

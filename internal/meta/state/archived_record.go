@@ -16,7 +16,7 @@ func NewRestoredRecord(record, archived *model.Record, seal model.Seal) *model.R
 	next.Contradictions = listRestoredContradictions(archived, end)
 	next.Deletions = slices.DeleteFunc(slices.Clone(archived.Deletions), func(deletion model.Deletion) bool { return deletion.Through > end })
 	next.LostEntries, next.AwaitsArchive = nil, archived.AwaitsArchive
-	next.MissedSeals = nil
+	next.MissedSeals, next.ProvenEnds = nil, nil
 	for _, lost := range archived.LostEntries {
 		if lost.Last = min(lost.Last, end); lost.First <= end {
 			next.LostEntries, next.LostThrough = append(next.LostEntries, lost), max(next.LostThrough, lost.Last)

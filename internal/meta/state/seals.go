@@ -13,6 +13,9 @@ const (
 	maxApprovedSealCount = 8
 )
 
+// maxProvenEndCount bounds Record.ProvenEnds.
+const maxProvenEndCount = 8
+
 // AppendSeal returns the seals of the record that follows record and ends with seal.
 func AppendSeal(record *model.Record, seal model.Seal) []model.Seal {
 	return pruneSeals(AppendSealWithoutPruning(record, seal))
@@ -29,6 +32,22 @@ func AppendSealWithoutPruning(record *model.Record, seal model.Seal) []model.Sea
 		return subsumed
 	})
 	return append(seals, seal)
+}
+
+// AppendProvenEnds returns the ProvenEnds of the record that follows record and ends with seal, if that is approved or subsumes an approved one.
+func AppendProvenEnds(record *model.Record, seal model.Seal) []model.ProvenEnd {
+	ends, first := slices.Clone(record.ProvenEnds), model.Ballot(0)
+	for _, earlier := range append(slices.Clip(record.Seals), seal) {
+		switch last := len(ends) - 1; {
+		case earlier.Approved || earlier.Pruned == model.PrunedApproved || last >= 0 && earlier.Fence <= ends[last].Fence:
+		case last >= 0 && ends[last].Fence == first && ends[last].Decree == earlier.Position.Decree:
+			ends[last].Fence = earlier.Fence
+		default:
+			ends = append(ends, model.ProvenEnd{First: first, Fence: earlier.Fence, Decree: earlier.Position.Decree})
+		}
+		first = earlier.Fence
+	}
+	return ends[max(0, len(ends)-maxProvenEndCount):]
 }
 
 // pruneSeals returns the seals that a record keeps, each marked with what was removed before it. It does not modify seals.

@@ -46,9 +46,12 @@ func (a *Archive) rememberRefusal(objects []Object, lineage *model.Lineage, scop
 // hasRefusal reports whether objects have a marker of scope for a leadership of lineage that no forced rebuild has followed.
 func hasRefusal(objects []Object, lineage *model.Lineage, scope uint64) bool {
 	return slices.ContainsFunc(selectObjects[refusalKey](objects), func(marker keyedObject[refusalKey]) bool {
-		return marker.key.Scope == scope && lineage.MayHaveIssued(marker.key.BallotBase) &&
-			!slices.ContainsFunc(lineage.ListForcedRebuilds(), func(rebuild model.Leadership) bool { return rebuild.BallotBase > marker.key.BallotBase })
+		return marker.key.Scope == scope && lineage.MayHaveIssued(marker.key.BallotBase) && !hasForcedRebuildAfter(lineage, marker.key.BallotBase)
 	})
+}
+
+func hasForcedRebuildAfter(lineage *model.Lineage, ballot model.Ballot) bool {
+	return slices.ContainsFunc(lineage.ListForcedRebuilds(), func(rebuild model.Leadership) bool { return rebuild.BallotBase > ballot })
 }
 
 var errRefusedBefore = fmt.Errorf("the archive has refused this cluster before: %w", ErrCloned)
@@ -100,8 +103,8 @@ func (a *Archive) checkPassedEntries(objects []Object, node model.NodeID, lineag
 	return err
 }
 
-// CheckSeals returns ErrCloned if record would make archived entries void, which are committed, and no approval has given them up.
-// An approval after a refusal has not: its report was made from an archive that the refused seal had clipped.
+// CheckSeals returns ErrCloned if record would displace archived entries, which are committed, and no approval has given them up.
+// An approval after a proof that excludes them has not: its report was made from an archive that this proof had clipped.
 func (a *Archive) CheckSeals(record *model.Record, lineage *model.Lineage) error {
 	index, err := a.ReadIndex(record.Partition, nil)
 	if err != nil || index.GetRecord() == nil || index.GetRecord().Ballot >= record.Ballot {
@@ -111,18 +114,44 @@ func (a *Archive) CheckSeals(record *model.Record, lineage *model.Lineage) error
 		return nil // PutLineage refuses the members that a rebuild has replaced.
 	}
 	end := index.GetEnd().Position
-	if record.IsValid(end, 0) || len(record.Contradictions) > len(index.GetRecord().Contradictions) {
+	isOmitted := isOmittedByProvenRebuild(*lineage, index.GetRecord().Revision.Epoch, end.Ballot)
+	if !isOmitted && (record.IsValid(end, 0) || len(record.Contradictions) > len(index.GetRecord().Contradictions)) {
 		return nil
 	}
 	objects, err := listObjects(a.store, a.getLineageDirectory())
 	if err != nil {
 		return err
 	}
-	isApproved := slices.ContainsFunc(record.Seals, func(seal model.Seal) bool { return seal.Approved && seal.Fence > end.Ballot })
 	// A seal that has been pruned may have made end void too, but only an earlier refusal shows that.
-	if (isApproved || !record.IsVoid(end)) && !hasRefusal(objects, lineage, refusedSeals) {
+	if !isOmitted && !isVoidByProof(record, lineage, end) && !hasRefusal(objects, lineage, refusedSeals) {
 		return nil
 	}
 	err = fmt.Errorf("the archive has decree %d of partition %d, which this cluster lacks: %w", end.Decree, record.Partition, ErrCloned)
 	return a.rememberRefusal(objects, lineage, refusedSeals, err)
+}
+
+// isVoidByProof reports whether a seal of record has made the entry at position void before any approval could give it up.
+func isVoidByProof(record *model.Record, lineage *model.Lineage, position model.Position) bool {
+	isApproved := slices.ContainsFunc(record.Seals, func(seal model.Seal) bool { return seal.Approved && seal.Fence > position.Ballot })
+	return !isApproved && record.IsVoid(position) || slices.ContainsFunc(record.ProvenEnds, func(end model.ProvenEnd) bool {
+		return end.Excludes(position) && !hasForcedRebuildAfter(lineage, end.Fence)
+	})
+}
+
+// isOmittedByProvenRebuild reports whether lineage lacks ballot, at which a server of archivedEpoch has written, although no rebuild since
+// that epoch was forced. A write needs a confirmed ballot, and a proof has all those of its own cluster.
+func isOmittedByProvenRebuild(lineage model.Lineage, archivedEpoch model.ServiceEpoch, ballot model.Ballot) bool {
+	if archivedEpoch.IsZero() || !lineage.GetEpoch().IsAfter(archivedEpoch) {
+		return false
+	}
+	for index := range lineage.GetLength() {
+		held := lineage.GetLeadership(index)
+		// The history may have ballots of another branch or cluster below such a leadership.
+		adoptsBallots := index == 0 || held.Kind == model.LeadershipForcedRebuild || held.Kind == model.LeadershipRestore
+		if adoptsBallots && held.BallotBase > ballot || held.Kind == model.LeadershipForcedRebuild && held.Epoch.IsAfter(archivedEpoch) {
+			return false
+		}
+	}
+	lineage.OpenLastLeadership()
+	return !lineage.ContainsBallot(ballot)
 }

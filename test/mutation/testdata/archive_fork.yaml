@@ -29,3 +29,15 @@
   replacement: 'history.FirstBallot <= receipt.Ballot'
   package: testing/incident
   test: TestRebuiltClusterMatchesWritesOfALaterRestore
+- name: approval_keeps_the_earlier_proofs
+  file: meta/planner/3_seal.go
+  text: 'next.ProvenEnds = metastate.AppendProvenEnds(record, seal)'
+  replacement: ''
+  package: testing/incident
+  test: TestCloneThatReachesTheStoreLateIsRefused
+- name: proven_rebuild_lacks_an_archived_ballot
+  file: storage/archive/clones.go
+  text: 'return !lineage.ContainsBallot(ballot)'
+  replacement: 'return false'
+  package: testing/incident
+  test: TestCloneThatReachesTheStoreLateIsRefused

@@ -36,8 +36,8 @@
   test: TestCloneDoesNotTakeOverTheArchive
 - name: clone_voids_no_archived_entry
   file: storage/archive/clones.go
-  text: 'if record.IsValid(end, 0) ||'
-  replacement: 'if true ||'
+  text: '(record.IsValid(end, 0) ||'
+  replacement: '(true ||'
   package: testing/incident
   test: TestCloneDoesNotTakeOverTheArchive
 - name: approved_seal_needs_no_server
