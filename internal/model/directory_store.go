@@ -11,3 +11,10 @@ func (u ArchiveURL) IsDirectory() bool {
 	location, err := u.Parse()
 	return u != "" && err == nil && location.Bucket == ""
 }
+
+// DependsOnNode reports whether u is a valid URL under which two nodes can reach different stores: a directory, or a bucket whose
+// endpoint each node takes from its environment.
+func (u ArchiveURL) DependsOnNode() bool {
+	location, err := u.Parse()
+	return u != "" && err == nil && location.Endpoint == ""
+}

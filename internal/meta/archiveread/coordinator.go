@@ -80,7 +80,7 @@ type archiveRead struct {
 	failureCount int
 	// searchDeadline ends the selection of further readers after maxArchiveFailureCount failures, but not the wait for a selected one.
 	searchDeadline time.Duration
-	// isDirectory is set if a store is a directory, whose content can differ between nodes.
+	// isDirectory is set if a store is a directory, whose content can differ between nodes, or if the nodes reach different buckets.
 	isDirectory bool
 	// server is the node that serves the partition, or nil.
 	server *model.NodeID
@@ -133,7 +133,7 @@ func (c *Coordinator) startArchiveReads() {
 		if server := c.partitions.GetActiveServer(record.Partition); server != nil && (server.Role == model.RolePrimary || c.partitions.HasLostBlocks(record.Partition)) {
 			read.reader, read.server = server.Node, new(server.Node)
 		}
-		read.isDirectory = c.GetDefinition().HasDirectoryStore()
+		read.isDirectory = c.GetDefinition().HasDirectoryStore() || c.hasMismatch()
 		c.sendArchiveRead(read)
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // The nodes share a directory store if each finds a nonce that one of them has just stored. No older content proves that: a node
-// without the mount may have a copy of the archive on its own disk.
+// without the mount may have a copy of the archive on its own disk. The same holds for a node with another S3 endpoint in its environment.
 
 const (
 	mountCheckInterval = 30 * time.Second
@@ -37,7 +37,7 @@ type mountMonitor struct {
 
 // NeedsMountCheck reports whether CheckMounts applies to the cluster's archive.
 func (c *Coordinator) NeedsMountCheck() bool {
-	return c.GetDefinition().HasVersion(model.MountCheckVersion) && c.GetDefinition().Settings.Archive.IsDirectory()
+	return c.GetDefinition().HasVersion(model.MountCheckVersion) && c.GetDefinition().Settings.Archive.DependsOnNode()
 }
 
 // TickMountCheck keeps the result of ListMountConditions current.
@@ -88,8 +88,12 @@ func (c *Coordinator) findNonce(nonce string, definition *model.Definition, done
 	}, func(_, silent []string, err error) {
 		url := definition.Settings.Archive
 		if len(lacking) > 0 {
-			result.Mismatch = fmt.Sprintf("%s is not one shared directory: an object that %s can read is absent for %s; check the mounts",
-				url, cmp.Or(formatNodeNames(result.SharingNodes), "no node"), formatNodeNames(lacking))
+			store, suspect := "shared directory", "the mounts"
+			if !url.IsDirectory() {
+				store, suspect = "store", "AWS_ENDPOINT_URL_S3 and AWS_ENDPOINT_URL on those nodes"
+			}
+			result.Mismatch = fmt.Sprintf("%s is not one %s: an object that %s can read is absent for %s; check %s",
+				url, store, cmp.Or(formatNodeNames(result.SharingNodes), "no node"), formatNodeNames(lacking), suspect)
 		}
 		if len(lacking) > 0 || len(silent) == 0 {
 			c.mounts.url, c.mounts.mismatch = url, result.Mismatch
@@ -105,9 +109,14 @@ func formatNodeNames(names []string) string {
 	return strings.Join(names, ", ")
 }
 
+// hasMismatch reports whether the last comparison has found that the nodes reach different stores.
+func (c *Coordinator) hasMismatch() bool {
+	return c.mounts.mismatch != "" && c.mounts.url == c.GetDefinition().Settings.Archive
+}
+
 // ListMountConditions returns the mismatch of the last comparison, if any.
 func (c *Coordinator) ListMountConditions() []api.Condition {
-	if c.mounts.mismatch == "" || c.mounts.url != c.GetDefinition().Settings.Archive {
+	if !c.hasMismatch() {
 		return nil
 	}
 	return []api.Condition{api.NewCondition(api.ConditionArchiveBehind, api.SubjectCluster, c.mounts.mismatch)}

@@ -80,7 +80,7 @@ func (p *Poller) confirmSharedDirectory(state api.TaskState, done func(api.TaskS
 			state.Errors = append(state.Errors, check.Mismatch)
 		} else {
 			for _, name := range slices.Sorted(maps.Keys(servers)) {
-				state.Done, state.WaitingFor = false, append(state.WaitingFor, "the check of the mount of "+name)
+				state.Done, state.WaitingFor = false, append(state.WaitingFor, "the check that "+name+" reaches the same store")
 			}
 		}
 		done(state, err)

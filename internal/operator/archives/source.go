@@ -54,7 +54,11 @@ func Open(store archive.Store, url model.ArchiveURL, selection Selection, concur
 		return nil, fmt.Errorf("%s holds the archives of several clusters; pass --source with one of: %s", url, list)
 	}
 	cluster := matches[0].Cluster
-	return &Source{matches[0], url, archive.New(store, cluster, concurrency), archive.NewRestoreSource(store, cluster, concurrency), nil}, nil
+	source := &Source{matches[0], url, archive.New(store, cluster, concurrency), archive.NewRestoreSource(store, cluster, concurrency), nil}
+	if err := source.archive.CheckKeyHash(source.Descriptor); err != nil {
+		return nil, fmt.Errorf("%s: %w", url, err)
+	}
+	return source, nil
 }
 
 // visitPartitions calls visit, concurrently, with each partition's index or with the damage that hides it.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestSyncFailsWhileAPrimaryLacksTheSharedDirectory(t *testing.T) {
@@ -36,6 +37,41 @@ func TestSyncFailsWhileAPrimaryLacksTheSharedDirectory(t *testing.T) {
 		s.Run(observationPeriod)
 		require.Empty(s.t, s.ListArchiveConditions())
 		s.restoreToTime(archive.Latest).requireValues(writes...)
+	})
+}
+
+// The URL names no endpoint, and the environment of a names another one than those of b and c.
+func TestSyncFailsWhileAPrimaryHasAnotherEndpoint(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureDonor}, func(s *scenario) {
+		writes := s.writeKeys(3)
+		require.NoError(s.t, s.SyncArchive())
+		s.unmountStore(s.a)
+		s.restartWithPrimary(s.a)
+		writes = append(writes, s.writeKeys(3)...)
+		s.Run(2 * time.Minute)
+		require.NotEmpty(s.t, s.ListArchiveConditions(), "the alarm needs no sync")
+		require.ErrorContains(s.t, s.SyncArchive(), "AWS_ENDPOINT_URL")
+
+		s.Store.LocalStores = nil
+		s.restartWithPrimary(s.a)
+		require.NoError(s.t, s.SyncArchive())
+		s.Run(observationPeriod)
+		require.Empty(s.t, s.ListArchiveConditions())
+		s.restoreToTime(archive.Latest).requireValues(writes...)
+	})
+}
+
+func TestApprovalIsRefusedWhileThePrimaryHasAnotherEndpoint(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureDonor}, func(s *scenario) {
+		s.writeArchivedHistory()
+		s.waitForIdleDisks()
+		s.damageBlock(s.getManifest().Files[0], 0)
+		s.unmountStore(s.a)
+		s.restartWithPrimary(s.a)
+		s.Run(time.Minute)
+		require.Positive(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
+		s.Run(observationPeriod)
+		s.requireRefusedApproval()
 	})
 }
 

@@ -1,6 +1,8 @@
 package incident
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -97,4 +99,31 @@ func TestRestoreNeedsTheVersionOfTheArchive(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The descriptor of the bootstrap remains, and has the key hash of the cluster file.
+func TestRestoreRefusesAnArchiveThatHasLostItsKeyHash(t *testing.T) {
+	runScript(t, sim.Options{KeyHash: model.KeyHashCRC32, Configure: configureArchive}, func(s *scenario) {
+		s.writeKeys(3)
+		require.NoError(s.t, s.SyncArchive())
+		options := sim.Options{Seed: s.seed + 1000, KeyHash: model.KeyHashSlot, Configure: configureArchive}
+		target := &scenario{Cluster: sim.NewCluster(options), t: s.t, seed: s.seed}
+		defer target.Close()
+		target.waitUntilHealthy()
+		require.NoError(s.t, target.SyncArchive())
+		require.NoError(s.t, target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)))
+		target.waitUntilHealthy()
+		require.NoError(s.t, target.SyncArchive())
+
+		restored := slices.DeleteFunc(target.Store.ListNames(), func(name string) bool { return !strings.Contains(name, "_restored_") })
+		require.Len(s.t, restored, 1)
+		require.NoError(s.t, target.Store.Delete(restored))
+		_, err := target.OpenArchive()
+		require.ErrorContains(s.t, err, restored[0]+" for the key hash crc32")
+
+		require.NoError(s.t, target.SyncArchive())
+		source, err := target.OpenArchive()
+		require.NoError(s.t, err)
+		require.Equal(s.t, model.KeyHashCRC32, source.KeyHash)
+	})
 }

@@ -1,6 +1,6 @@
 - name: directory_store_is_read_by_several_nodes
   file: meta/archiveread/coordinator.go
-  text: 'read.isDirectory = c.GetDefinition().HasDirectoryStore()'
+  text: 'read.isDirectory = c.GetDefinition().HasDirectoryStore() || c.hasMismatch()'
   replacement: 'read.isDirectory = false'
   package: testing/incident
   test: TestEmptyMountPointDoesNotHideTheArchive

@@ -16,3 +16,15 @@
   replacement: '&& false'
   package: testing/incident
   test: TestSyncFailsWhileAPrimaryLacksTheSharedDirectory
+- name: endpoints_are_compared
+  file: meta/archiveread/mounts.go
+  text: 'Archive.DependsOnNode()'
+  replacement: 'Archive.IsDirectory()'
+  package: testing/incident
+  test: TestSyncFailsWhileAPrimaryHasAnotherEndpoint
+- name: different_endpoints_need_several_readers
+  file: meta/archiveread/coordinator.go
+  text: '|| c.hasMismatch()'
+  replacement: ''
+  package: testing/incident
+  test: TestApprovalIsRefusedWhileThePrimaryHasAnotherEndpoint

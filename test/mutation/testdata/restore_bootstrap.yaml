@@ -22,3 +22,9 @@
   replacement: 'false'
   package: testing/incident
   test: TestRestoreNeedsTheVersionOfTheArchive
+- name: lost_key_hash_is_refused
+  file: storage/archive/descriptor.go
+  text: 'found.isRestored || found.ClusterVersion'
+  replacement: 'true || found.ClusterVersion'
+  package: testing/incident
+  test: TestRestoreRefusesAnArchiveThatHasLostItsKeyHash

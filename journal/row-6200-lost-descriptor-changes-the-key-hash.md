@@ -1,0 +1,15 @@
+# A lost descriptor changes the key hash of a restore (row 6200)
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** A cluster with the slot hash had restored a crc32 archive. Its own archive then lost one object. `verify` and `restore` exited with 0, and 1,752 of 2,000 synced keys read nil.
+
+**Cause.** Only the names of the descriptors have the key hash. That of the restore overrides that of the bootstrap, which remained and was taken for the truth.
+
+**Fix.** A reader refuses an archive whose lineage has a restore, and whose descriptors have none. The error names the object to create if the cluster is lost. A node stores that descriptor before that lineage.
+
+**Rejected.** Deleting the descriptor of the bootstrap: a store may refuse deletions, and a node with the former definition may store it again.
+
+**Test.** `TestRestoreRefusesAnArchiveThatHasLostItsKeyHash`.
+
+**Cost.** The commands that open an archive of cluster version 5 read its lineages once more.
