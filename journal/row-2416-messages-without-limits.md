@@ -20,4 +20,4 @@ On three real nodes, twelve connections sent such polls for 10 s. Before, the no
 **Cost.** One more pass over the values of a message above 64 KiB.
 
 **Open.** The lineage grows by one leadership for each election, and the earlier deletions with each approval. A disk that returns after any time is judged by the first, and repaired by the second.
-Dropping old elements would make such a disk foreign, or let it serve deleted keys, so they stay.
+Dropping old elements would make such a disk foreign, or let it serve deleted keys, so they stay (`TestMetadataGrowsWithEachElectionAndDeletion`, an expected failure).

@@ -7,4 +7,16 @@
 
 **Cause.** `hasArchivedRebuildAfter` counts any archived forced rebuild, confirmed or not.
 
-**No fix was built, and no test shows it.** The check stays, because a proof otherwise omits acknowledged writes. Its error for an unreadable archive also speaks of a forced rebuild, although none was requested.
+**Corrected.** The refusal no longer blames the decommissioned nodes: it names both causes. The error for an unreadable archive no longer speaks of a forced rebuild.
+
+**Rejected fixes.** Each trades this outage for a wrong answer.
+
+| Idea | Why not |
+| --- | --- |
+| Count only a forced rebuild of which the archive has a write | The archive lags, so a proof would omit acknowledged writes (row 2103) |
+| Upload nothing under an unconfirmed assignment | A lone reader serves the approval, and a restore would return the writes that have read as absent |
+| Let the original's older epoch displace the abandoned one | The members that a forced rebuild has replaced have the same evidence, and must not take the archive |
+
+`salvor settings set archive=URL` with an unused URL ends both symptoms.
+
+**Test.** `TestAbandonedRebuildInTheArchiveBlocksUploadsAndAProof`, an expected failure.

@@ -19,8 +19,8 @@ const MetaRebuildTimeout = 5 * time.Minute
 // ErrNoProof refuses a rebuild that needs MetaRebuildRequest.Force.
 var ErrNoProof = errors.New("the rebuild has no proof")
 
-// ErrArchiveUnread refuses a forced rebuild that needs MetaRebuildRequest.IgnoresArchiveErrors.
-var ErrArchiveUnread = errors.New("a forced rebuild needs the archive, and no node can read it")
+// ErrArchiveUnread refuses a rebuild that needs MetaRebuildRequest.IgnoresArchiveErrors.
+var ErrArchiveUnread = errors.New("the rebuild needs the archive, and no node can read it")
 
 // MetaRebuildRequest holds the parameters of `salvor meta rebuild`.
 type MetaRebuildRequest struct {
@@ -125,7 +125,8 @@ func (r *MetaRebuild) ExplainProblems() (clauses []string) {
 	case ProblemSeveralLogs:
 		clauses = append(clauses, "the nodes hold several branches of the metadata log")
 	case ProblemArchivedRebuild:
-		clauses = append(clauses, "the archive shows a later forced rebuild, whose nodes had missed their decommission; start the decommissioned nodes")
+		clauses = append(clauses, "the archive shows a later forced rebuild. It may have been abandoned, or unheard decommissioned nodes may have "+
+			"acknowledged writes under it. Start the decommissioned nodes whose disks remain")
 	case ProblemOtherBranch:
 		clauses = append(clauses, "--keep names a node of another branch than that of the newest metadata log")
 	case ProblemUnheardNodes:

@@ -183,6 +183,7 @@ func (l *Leader) tick() {
 	l.scheduler.UpdateDemand()
 	l.definitions.ExpireFormerPeriods()
 	l.commits.MaintainRoster()
+	l.commits.RecordConfirmedApproval()
 	l.definitions.TickRetainedState()
 	l.partitions.ExpireTimers()
 	l.executor.TickHandoffs()

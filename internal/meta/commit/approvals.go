@@ -39,6 +39,18 @@ func (p *Pipeline) CanHoldApproval() bool {
 // IsWithholdingApproval reports whether a live node gets no assignment until further nodes run.
 func (p *Pipeline) IsWithholdingApproval() bool { return p.mayOmitApproval() && !p.CanHoldApproval() }
 
+// RecordConfirmedApproval proposes an entry once the newest approval is confirmed, unless another is in flight. A later leader
+// learns of the confirmation from that entry, and would otherwise give a lone survivor no assignment.
+func (p *Pipeline) RecordConfirmedApproval() {
+	approval := p.State.UnheldApproval
+	if approval == (model.Revision{}) || approval.IsAfter(p.tail.GetConfirmed()) || p.IsHalted() || len(p.proposals.ListInFlight()) > 0 {
+		return
+	}
+	if roster := p.State.Roster; roster != nil && slices.ContainsFunc(roster.ListNames(), func(name string) bool { return roster.MayOmit([]string{name}) }) {
+		p.ProposeProbeEntry()
+	}
+}
+
 // MayRecordDeletion reports whether the nodes can confirm the deletion of approved blocks. Reads apply that at once.
 // Before model.HeldApprovalVersion, no assignment awaits the holders of a deletion, so a postponement would protect nothing.
 func (p *Pipeline) MayRecordDeletion() bool {

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -143,5 +144,37 @@ func TestProofOmitsNoArchivedRebuildOfDecommissionedNodes(t *testing.T) {
 		if !s.isLossApproved(write) {
 			s.requireValues(write)
 		}
+	})
+}
+
+// One node is force-rebuilt and approves a loss, which it cannot confirm. It is wiped, and the original members and nodes continue.
+func TestAbandonedRebuildInTheArchiveBlocksUploadsAndAProof(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 7, Configure: configureDonor}, func(s *scenario) {
+		s.LeaveFaultModel()
+		write, gone := s.writeKey(), s.listNodesExcept(s.a, s.b, s.c)[:2]
+		for _, node := range gone {
+			s.decommissionNode(node)
+		}
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		s.stopNodes(gone...)
+		require.NoError(s.t, s.SyncArchive())
+		members := s.SnapshotMeta()
+
+		s.forceRebuildWithout(s.listNodesExcept(s.a)...)
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		s.cutPower(s.a)
+		s.a.Wipe()
+		s.RestoreMeta(members)
+		s.ElectLeader()
+		s.startNodes(s.listNodesExcept(gone...)...)
+		s.waitUntilHealthy()
+		s.requireValues(write)
+		knownbug.ExpectSymptom(s.t, 5106, s.SyncArchive() != nil, "the original cluster archives nothing")
+
+		s.loseMetadata(gone...)
+		_, err := s.RebuildMeta()
+		knownbug.ExpectSymptom(s.t, 5106, errors.Is(err, api.ErrNoProof), "the rebuild has no proof, although every node of the roster runs")
+		require.ErrorContains(s.t, err, "It may have been abandoned")
 	})
 }

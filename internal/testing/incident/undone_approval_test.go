@@ -259,6 +259,34 @@ func TestDiagnosisCallsNoDeletedBlockRepairable(t *testing.T) {
 	})
 }
 
+// A new leader knows that the nodes hold a deletion only from the entry that follows it.
+func TestLoneSurvivorReadsAfterACrashThatFollowsADeletion(t *testing.T) {
+	delays := map[string]time.Duration{"before the next entry": 0, "after it": 20 * time.Millisecond}
+	runVariants(t, sim.Options{Nodes: 9, Partitions: 3, Configure: keepEntriesInLog}, delays, func(s *scenario, delay time.Duration) {
+		survivor := s.Nodes[s.GetRecord(1).WriteSet[0].Node]
+		require.Nil(s.t, s.GetRecord(0).FindCopy(survivor.ID))
+		write := s.putKey(s.newKey(1))
+		s.writeTable(60)
+		s.loseBlock(0)
+		_, err := s.Approve(0, s.diagnosePartition(0).Loss.Token)
+		require.NoError(s.t, err)
+		s.waitUntil("the block is deleted", func() bool { return len(s.GetRecord(0).Deletions) > 0 })
+		s.Run(delay)
+		s.killNodes(s.Nodes...)
+		s.ElectLeader()
+		survivor.Start()
+		s.Run(2 * s.Config.Settings.IsolationTimeout)
+		if isServed := s.Request(survivor.ID, wire.OperationGet, write.Key).IsOK(); delay == 0 {
+			knownbug.ExpectSymptom(s.t, 5105, !isServed, "a lone survivor serves no read of another partition")
+		} else {
+			require.True(s.t, isServed)
+		}
+		s.startNodes(s.listNodesExcept(survivor)...)
+		s.waitUntilHealthy()
+		s.requireValues(write)
+	})
+}
+
 // Only c has the approval. The other disks are those of a cluster in which c was destroyed before any approval, and whose write
 // must be kept. So the forced rebuild has the same evidence in both variants.
 func TestForcedRebuildCannotTellWhetherALostDiskHadAnApproval(t *testing.T) {

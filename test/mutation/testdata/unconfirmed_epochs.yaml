@@ -172,3 +172,9 @@
   replacement: 'false:'
   package: testing/incident
   test: TestQuorumThatIsLostDuringTheLastAttemptRepeatsIt
+- name: confirmed_deletion_is_recorded_at_once
+  file: meta/leader.go
+  text: 'l.commits.RecordConfirmedApproval()'
+  replacement: ''
+  package: testing/incident
+  test: TestLoneSurvivorReadsAfterACrashThatFollowsADeletion
