@@ -22,7 +22,8 @@ A disk that is restored from before a rise of the quorum gives the same argument
 
 **The archive is such a message**, which the argument had overlooked. The nodes of F store their lineage there, and only a forced rebuild read it. A proof now reads it too if two or more decommissioned
 nodes are unheard, and fails on a forced rebuild of a higher epoch (`TestProofOmitsNoArchivedRebuildOfDecommissionedNodes`). An unreadable archive then refuses the proof, unless the operator
-waives it. The argument stands without an archive, and if F could not reach it.
+waives it. The argument stands without an archive, and if F could not reach it. On real processes, 76fac1a5 gave a proof without the four writes of F. The fixed build refused it, and the forced
+rebuild then had all four from the archive. Without the rebuild of F it gave the proof (one run each).
 
 **Rejected.** Requiring `--gone` for each node that was decommissioned while down. The operator may know of the forced rebuild by then, but a cluster that has ever replaced two nodes would ask at every
 proof, and the answer would be no evidence.

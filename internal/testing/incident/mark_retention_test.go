@@ -58,7 +58,8 @@ func TestGeneralOverloadRemovesNoMarkHolder(t *testing.T) {
 			s.Run(70 * time.Millisecond)
 		}
 		for _, node := range s.Nodes {
-			require.Equal(s.t, before.GetNode(node.ID).GetMarkHolders(), s.GetState().GetNode(node.ID).GetMarkHolders(), getName(node))
+			// A search lists a lagging holder last. One that was removed and chosen again would have a new grant.
+			require.ElementsMatch(s.t, before.GetNode(node.ID).GetMarkHolders(), s.GetState().GetNode(node.ID).GetMarkHolders(), getName(node))
 		}
 	})
 }
