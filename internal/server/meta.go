@@ -145,7 +145,7 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	go s.loop.runTicks(running, reachCheckInterval, func() { s.contacts.updateCount(s.Now()) })
 	go s.watchReach(running)
 	go s.pollOwnIndex(running)
-	go s.watchReplacement(running, discovery.NewDirectory(cluster, options.Credential), cluster.Metas[ownIndex])
+	go s.watchReplacement(running, discovery.NewDirectory(cluster, options.Credential))
 	go s.loop.runTicks(running, memberListInterval, s.updateMemberList)
 	go s.directory.FollowEndpoints(running, func(ctx context.Context, member config.Meta) { s.pollMemberClock(ctx, member.Name) })
 	go s.loop.runTicks(running, routingKeepaliveInterval, func() {
@@ -230,9 +230,6 @@ func (s *metaServer) BecomeLeader(term uint64) {
 		s.updateMemberList() // The first answers must not wait for its period.
 		s.service.BecomeLeader(term, newRandomID())
 		s.announceTerm(term)
-		for conn := range s.redirected {
-			s.addSubscriber(conn, true)
-		}
 	})
 }
 
@@ -240,11 +237,6 @@ func (s *metaServer) BecomeFollower() {
 	s.loop.run(func() {
 		s.service.BecomeFollower()
 		s.announceTerm(0)
-		for conn, leaderOnly := range s.subscribers {
-			if leaderOnly {
-				s.redirectSubscriber(conn)
-			}
-		}
 	})
 }
 
@@ -255,6 +247,17 @@ func (s *metaServer) announceTerm(term uint64) {
 	}
 	for _, conn := range s.nodeConns {
 		conn.Send(s.newAnnouncement())
+	}
+	if s.getAnnouncedTerm() != 0 {
+		for conn := range s.redirected {
+			s.addSubscriber(conn, true)
+		}
+		return
+	}
+	for conn, leaderOnly := range s.subscribers {
+		if leaderOnly {
+			s.redirectSubscriber(conn)
+		}
 	}
 }
 
@@ -348,7 +351,7 @@ func (s *metaServer) serveSubscriber(conn *transport.Conn) {
 			s.sendMemberList(conn, known)
 		case !isRequest:
 			conn.Close()
-		case request.LeaderOnly && s.term == 0:
+		case request.LeaderOnly && s.getAnnouncedTerm() == 0:
 			s.redirectSubscriber(conn)
 		default:
 			s.addSubscriber(conn, request.LeaderOnly)

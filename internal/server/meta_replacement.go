@@ -8,13 +8,12 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/discovery"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// Removed founders that restart on empty or restored directories elect a leader, because their disks equal those of a new or a
+// Removed or demoted founders that restart on empty or restored directories elect a leader, because their disks equal those of a new or a
 // restarted cluster. Invariant: a member that finds the members that have replaced it to be running acts as no leader. It answers no
 // command, and sends their list to its nodes and clients. If they stop, it may be the group from which a lost service is rebuilt.
 
@@ -22,7 +21,7 @@ import (
 const replacementPollInterval = 100 * time.Millisecond
 
 // watchReplacement keeps replacingList current until ctx ends. It searches at the start, and while the member leads at most half of the nodes.
-func (s *metaServer) watchReplacement(ctx context.Context, directory *discovery.Directory, member config.Meta) {
+func (s *metaServer) watchReplacement(ctx context.Context, directory *discovery.Directory) {
 	for isFirst, delay := true, time.Duration(0); sleep.ForDuration(ctx, delay) == nil; isFirst = false {
 		var own *model.MemberList
 		s.loop.run(func() {
@@ -31,7 +30,7 @@ func (s *metaServer) watchReplacement(ctx context.Context, directory *discovery.
 			}
 		})
 		if delay = replacementPollInterval; own != nil {
-			list := directory.FindReplacingList(ctx, member, own)
+			list := directory.FindReplacingList(ctx, own)
 			s.loop.run(func() { s.setReplacingList(list) })
 			delay = discovery.SearchInterval
 		}
@@ -44,7 +43,7 @@ func (s *metaServer) newOwnList() *model.MemberList {
 	return &model.MemberList{Epoch: s.service.GetState().Lineage.GetEpoch(), Index: index}
 }
 
-// setReplacingList takes a result of discovery.Directory.FindReplacingList. A member that has been added since has a later configuration.
+// setReplacingList takes a result of discovery.Directory.FindReplacingList. A member that has been added, or has caught up, has a later configuration.
 func (s *metaServer) setReplacingList(list *model.MemberList) {
 	if list != nil && !list.IsNewerThan(s.newOwnList()) {
 		list = nil
@@ -67,13 +66,19 @@ func (s *metaServer) checkReplacement() error {
 	for _, member := range s.replacingList.Members {
 		names = append(names, member.Name+" at "+member.Address)
 	}
-	return fmt.Errorf("%w: %s have replaced it, and are running; stop it, or stop them if it is to replace them", meta.ErrNotLeader, strings.Join(names, ", "))
+	return fmt.Errorf("%w: %s have replaced it, and are running; stop it, or stop them if it is to replace them. "+
+		"If they list it, start it on an empty directory while the other members of its group are stopped", meta.ErrNotLeader, strings.Join(names, ", "))
+}
+
+// getAnnouncedTerm returns the term in which this member acts as the leader toward nodes and clients, or 0.
+func (s *metaServer) getAnnouncedTerm() uint64 {
+	if s.replacingList != nil {
+		return 0
+	}
+	return s.term
 }
 
 // newAnnouncement returns the message that tells a node whether this member leads.
 func (s *metaServer) newAnnouncement() *wire.Redirect {
-	if s.replacingList != nil {
-		return &wire.Redirect{}
-	}
-	return &wire.Redirect{Term: s.term}
+	return &wire.Redirect{Term: s.getAnnouncedTerm()}
 }

@@ -170,6 +170,40 @@ func TestRemovedFounderLeadsNoCommandOrNode(t *testing.T) {
 	c.waitForMembers("m0")
 }
 
+// m0 is still listed, as a standby. It founds a group on an empty directory while m1 is down.
+func TestDemotedFounderLeadsNoCommandOrClient(t *testing.T) {
+	c := createCluster(t, local.Options{Nodes: 3, Metas: 1, Partitions: 6, Foreground: true})
+	require.NoError(t, c.Up(c.newContext()))
+	c.writeAllKeys("first")
+	first, err := os.ReadFile(c.GetClusterFile())
+	require.NoError(t, err)
+	c.addMember("m1", false)
+	c.Config.Metas[0].Standby = true
+	require.NoError(t, c.Config.Save(c.GetClusterFile()))
+	require.True(t, c.repeatCommand("meta", "add", "m0"))
+	c.waitForMembers("m0:standby", "m1")
+	require.NoError(t, c.Kill("all"))
+	require.NoError(t, c.Wipe("m0"))
+
+	const electionLine = "became the metadata leader"
+	electionCount := c.countLogLines(electionLine)["m0"]
+	require.NoError(t, os.WriteFile(c.GetClusterFile(), first, 0o644))
+	require.NoError(t, c.Start("m0"))
+	require.Eventually(t, func() bool { return c.countLogLines(electionLine)["m0"] > electionCount }, testTimeout, 10*time.Millisecond)
+	require.NoError(t, c.Start("nodes"))
+	require.NoError(t, c.Config.Save(c.GetClusterFile()))
+	require.NoError(t, c.Start("m1"))
+	require.Eventually(t, func() bool { return c.countLogLines("this member is not in service")["m0"] > 0 }, testTimeout, 10*time.Millisecond)
+	c.waitForStatus(func(status *api.Status) bool { return status.Leader == "m1" && status.Partitions.Healthy == 6 })
+	c.requireAllKeys("first")
+	for _, node := range c.Config.Nodes { // The router of each may have subscribed to m0 first.
+		conn := c.dialAddress(node.ClientAddress)
+		for deadline := time.Now().Add(testTimeout); conn.sendLine("EXISTS parcel0").readLine() != ":1"; time.Sleep(10 * time.Millisecond) {
+			require.True(t, time.Now().Before(deadline), "%s serves no read", node.Name)
+		}
+	}
+}
+
 func TestRebuildBeforeTheNodesHaveStartedAdvisesNoBootstrap(t *testing.T) {
 	c := createCluster(t, local.Options{Nodes: 3, Metas: 1, Partitions: 6, Foreground: true})
 	require.NoError(t, c.Up(c.newContext()))

@@ -55,12 +55,12 @@ func (d *Directory) Search(ctx context.Context) {
 	d.askProcesses(ctx, d.pickProcesses(commandNodeCount))
 }
 
-// FindReplacingList searches, and returns the newest list if that supersedes own, lacks member, and is known to most of its voters.
-// Their group then runs, and member belongs to another. Otherwise it returns nil.
-func (d *Directory) FindReplacingList(ctx context.Context, member config.Meta, own *model.MemberList) *model.MemberList {
+// FindReplacingList searches, and returns the newest list if that supersedes own, and is known to most of its voters. Otherwise it
+// returns nil. Their group then runs, so a leader at own belongs to another, even if the list still has its name.
+func (d *Directory) FindReplacingList(ctx context.Context, own *model.MemberList) *model.MemberList {
 	d.Search(ctx)
 	list, _ := d.GetList()
-	if !list.IsNewerThan(own) || d.IsListed(member) {
+	if !list.IsNewerThan(own) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, SearchInterval)
