@@ -249,12 +249,15 @@ func TestGarbageCollectionKeepsEveryRetainedPosition(t *testing.T) {
 		early := slices.DeleteFunc(s.Store.ListNames(), func(name string) bool {
 			return strings.HasSuffix(name, ".record") || strings.HasSuffix(name, ".lineage") || strings.HasPrefix(name, "clusters/")
 		})
+		nonces := s.listObjects(".nonce") // The next nonce of their node deletes them, whatever the retention.
+		early = slices.DeleteFunc(early, func(name string) bool { return slices.Contains(nonces, name) })
 		for round := 0; round < 8 || s.isRestorable(expired[0]) || slices.ContainsFunc(early, s.hasObject); round++ {
 			require.Less(s.t, round, 30, "expired objects remain")
 			retained := s.writeTable(20)
 			s.Run(shortRetention / 2)
 			require.True(s.t, s.isRestorable(retained[0]))
 		}
+		require.True(s.t, s.RunUntil(3*time.Minute, func() bool { return !slices.ContainsFunc(nonces, s.hasObject) }), "a nonce remains")
 		require.True(s.t, s.verifyArchive(false).IsIntact())
 	})
 }
