@@ -19,6 +19,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/node/traffic"
 	"github.com/pinecrest-freight/salvor/internal/platform/memory"
 	"github.com/pinecrest-freight/salvor/internal/platform/poller"
+	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 )
 
 const (
@@ -59,6 +60,10 @@ type nodeServer struct {
 	work workerGroup
 }
 
+// definitionTimeout is how long a node without a current definition lets RESP clients wait for its registration, before it accepts
+// them and refuses their commands on several keys.
+const definitionTimeout = 2 * time.Second
+
 // RunNode runs a storage node until ctx ends, and then stops it cleanly. It returns an error when the node
 // goes out of service.
 func RunNode(ctx context.Context, options NodeOptions) error {
@@ -98,6 +103,9 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	defer monitor.stop()
 
 	respServer := options.newRESPServer(s.endpoint)
+	respServer.RequireDefinition()
+	definitionWait, endDefinitionWait := context.WithCancel(ctx)
+	defer endDefinitionWait()
 
 	// The connections to the metadata service open while the log is replayed. Their events wait for the loop.
 	s.metas.start(running, options.directory)
@@ -118,9 +126,8 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 			settings := &definition.Settings
 			s.definition = definition
 			logDifferences()
-			respServer.SetLease(settings.Lease)
-			respServer.SetTransactions(definition.HasVersion(model.TransactionVersion))
-			respServer.SetReturnedSizeLimits(definition.HasVersion(model.ReturnedSizeLimitVersion))
+			respServer.SetDefinition(definition)
+			endDefinitionWait()
 			if nodeCount := len(definition.NodeNames); nodeCount > budget.NodeCount {
 				options.Logger.Error("the cluster has outgrown the file descriptor budget: update the cluster file, and restart",
 					"nodes", nodeCount, "budgeted_nodes", budget.NodeCount)
@@ -140,6 +147,11 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 
 	monitor.replayed.Store(true)
 	respServer.SetLocalNode(s)
+	// A definition with an earlier version may predate the finalization of an upgrade.
+	if stored := s.node.GetDefinition(); stored != nil && stored.HasVersion(model.TransactionVersion) {
+		respServer.SetDefinition(stored)
+		endDefinitionWait()
+	}
 	startRouting := sync.OnceFunc(respServer.StartRouting)
 	s.repeatEvent(node.TickInterval, func() {
 		s.metas.tick()
@@ -154,7 +166,10 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	s.postEvent(func() {}) // The first iteration flushes what Start has produced.
 	go s.runLoop()
 	go func() { s.exitOnError(s.endpoint.Serve(options.Listener, s.serveConn)) }()
-	go func() { s.exitOnError(respServer.Serve(options.ClientListener)) }()
+	go func() {
+		_ = sleep.ForDuration(definitionWait, definitionTimeout)
+		s.exitOnError(respServer.Serve(options.ClientListener))
+	}()
 
 	select {
 	case err = <-s.exitSignal:

@@ -45,6 +45,8 @@ func (c *connection) splitCommand(command *command) error {
 	}
 	if len(arguments) == 1 {
 		return nil
+	} else if len(arguments) > spec.KeyStep && c.server.lacksDefinition.Load() {
+		return errNoDefinition
 	}
 	isPlain, groups := !spec.Operation.HasTransaction(), make(map[model.PartitionID]*operation)
 	var operations []*operation

@@ -90,6 +90,8 @@ type Server struct {
 	sendsReturnedSizeLimits atomic.Bool
 	// hasTransactions is the argument of SetTransactions.
 	hasTransactions atomic.Bool
+	// lacksDefinition is set from RequireDefinition until SetDefinition.
+	lacksDefinition atomic.Bool
 	// readAheadBytes is the size of all inputQueues.
 	readAheadBytes atomic.Int64
 	// lease is the argument of SetLease, or 0.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/platform/clock"
 )
 
 // GetKeyMap returns the cluster's stored mapping. Until a metadata member has sent that, it returns the cluster file's.
@@ -19,6 +20,15 @@ func (r *Router) GetKeyMap() (keyMap model.KeyMap, isStored bool) {
 func (r *Router) FindPartition(key []byte) model.PartitionID {
 	keyMap, _ := r.GetKeyMap()
 	return keyMap.FindPartition(key)
+}
+
+// PresumeKeyHash replaces the cluster file's hash with the one in a node's definition, unless a member has already sent one.
+func (r *Router) PresumeKeyHash(hash model.KeyHash) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.keyMap.Load() == nil {
+		r.adoptKeyHash(hash, clock.Now())
+	}
 }
 
 // adoptKeyHash moves the pending calls to their partitions under the stored hash. That differs from the previous one after a restore,

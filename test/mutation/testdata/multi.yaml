@@ -46,3 +46,9 @@
   replacement: 'false'
   package: network/resp
   test: TestWatchIsRefusedIfItsClientMaySendExecElsewhere
+- name: keys_are_grouped_only_with_a_definition
+  file: network/resp/plan.go
+  text: 'c.server.lacksDefinition.Load()'
+  replacement: 'false'
+  package: network/resp
+  test: TestCommandOnSeveralKeysNeedsTheDefinition
