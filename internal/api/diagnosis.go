@@ -111,6 +111,7 @@ type PartitionDiagnosis struct {
 	// MayHaveContinued is set in a provisional diagnosis that has no loss report. It lists the absent nodes that may hold later writes, under a record that no running process has.
 	MayHaveContinued []string `json:"may_have_continued,omitempty"`
 	// Quarantined lists the live nodes with a quarantine item of the partition, if an approval would restart that empty.
+	// For lost blocks, it lists those with quarantined tables that the primary has yet to ask.
 	Quarantined []string `json:"quarantined,omitempty"`
 }
 

@@ -97,7 +97,7 @@ func newLeader(service *Service, term, stamp uint64) *Leader {
 		l.Bootstrapper, l.registrar, l.archiveReader,
 	)
 	l.Surveyor = diagnosis.NewSurveyor(
-		view, l.samples, l.nodes, l.partitions, l.operations, l.clock, l.members, l.commits, l.marks, l.archiveReader, l.Collector,
+		view, l.samples, l.nodes, l.partitions, l.operations, l.clock, l.members, l.commits, l.marks, l.archiveReader, l.Collector, l.scheduler,
 	)
 	l.Approver = lossapproval.NewApprover(
 		view, l.proposals, l.nodes, l.partitions, l.operations, l.commits, l.planner, l.archiveReader, l.executor, l.Collector, l.Surveyor,

@@ -1,4 +1,5 @@
-// Package diagnosis explains why partitions are dead, and what an approval would lose. It changes no record.
+// Package diagnosis explains why partitions are dead, and what an approval would lose. It changes no record, except that it has the
+// nodes listed whose quarantine may repair a lost block.
 package diagnosis
 
 import (
@@ -17,6 +18,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/meta/operation"
 	"github.com/pinecrest-freight/salvor/internal/meta/partitions"
 	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
+	"github.com/pinecrest-freight/salvor/internal/meta/rereplication"
 	"github.com/pinecrest-freight/salvor/internal/meta/status"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -44,6 +46,7 @@ type Surveyor struct {
 	marks         *markholders.Tracker
 	archiveReader *archiveread.Coordinator
 	status        *status.Collector
+	scheduler     *rereplication.Scheduler
 
 	// nextTableVerificationAt is when the leader repeats its wire.VerifyTables.
 	nextTableVerificationAt time.Duration
@@ -52,11 +55,11 @@ type Surveyor struct {
 func NewSurveyor(
 	view *leadership.View, samples *Sampler, nodes *liveness.Tracker, partitions *partitions.Table, operations *operation.Runner,
 	clock *clustertime.Keeper, members *members.Monitor, commits *commit.Pipeline, marks *markholders.Tracker,
-	archiveReader *archiveread.Coordinator, status *status.Collector,
+	archiveReader *archiveread.Coordinator, status *status.Collector, scheduler *rereplication.Scheduler,
 ) *Surveyor {
 	return &Surveyor{
 		View: view, samples: samples, nodes: nodes, partitions: partitions, operations: operations, clock: clock, members: members,
-		commits: commits, marks: marks, archiveReader: archiveReader, status: status,
+		commits: commits, marks: marks, archiveReader: archiveReader, status: status, scheduler: scheduler,
 	}
 }
 

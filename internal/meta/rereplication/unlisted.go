@@ -13,14 +13,18 @@ import (
 // noteUnlistedCopies has those of the partitions in held planned whose records do not name the node of known.
 func (s *Scheduler) noteUnlistedCopies(known *nodeState, held []model.PartitionID) {
 	for _, partition := range appendMissing(nil, held, s.runs.GetSession(known.node).ListPartitions()) {
-		if int(partition) >= len(s.partitions) {
-			continue
+		if int(partition) < len(s.partitions) {
+			s.NoteUnlistedCopy(partition, known.node)
 		}
-		if state := &s.partitions[partition]; !slices.Contains(state.unlisted, known.node) {
-			state.unlisted = append(state.unlisted, known.node)
-		}
-		s.table.MarkDirty(partition)
 	}
+}
+
+// NoteUnlistedCopy has partition planned, so that its record lists node, which has data of it.
+func (s *Scheduler) NoteUnlistedCopy(partition model.PartitionID, node model.NodeID) {
+	if state := &s.partitions[partition]; !slices.Contains(state.unlisted, node) {
+		state.unlisted = append(state.unlisted, node)
+	}
+	s.table.MarkDirty(partition)
 }
 
 // AddUnlistedCopies proposes record with its unlisted copies, and reports whether there were any.

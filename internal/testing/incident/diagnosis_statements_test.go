@@ -2,6 +2,7 @@ package incident
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -188,6 +189,34 @@ func TestEmptyRestartNamesAQuarantinedCopy(t *testing.T) {
 			require.Equal(s.t, getNames(s.a), diagnosis.Quarantined)
 			require.Contains(s.t, diagnosis.Reason, "salvor quarantine export")
 		}
+	})
+}
+
+// The node a has quarantined its checkpoint, whose oldest table the partition still uses.
+func TestQuarantinedTableOfAFormerCopyRepairsALostBlock(t *testing.T) {
+	runScript(t, sim.Options{Nodes: 6, Configure: keepEntriesInLog}, func(s *scenario) {
+		writes := s.writeTable(100)
+		s.dropReplica(s.c)
+		s.writeTable(1)
+		s.cutPower(s.a, s.b)
+		s.startNodes(s.c)
+		s.decommissionNode(s.a)
+		s.decommissionNode(s.b)
+		s.approveLoss(0, s.requireUnproven(s.a, s.b).Loss)
+		s.waitUntilHealthy()
+		s.startNodes(s.a)
+		s.Run(2 * observationPeriod)
+		s.pollUntil(time.Minute, "only the quarantine of a has data", func() bool {
+			return s.GetRecord(0).FindCopy(s.a.ID) == nil && len(s.listQuarantine()) > 0
+		})
+
+		s.loseBlock(0)
+		s.Run(observationPeriod)
+		require.Equal(s.t, getNames(s.a), s.diagnosePartition(0).Quarantined)
+		s.pollUntil(time.Minute, "the block is repaired", func() bool { return countLostBlocks(s.getServer()) == 0 })
+		s.requireValues(writes...)
+		s.pollUntil(time.Minute, "the record lacks a again", func() bool { return s.GetRecord(0).FindCopy(s.a.ID) == nil })
+		require.NotEmpty(s.t, s.listQuarantine())
 	})
 }
 

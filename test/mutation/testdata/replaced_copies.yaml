@@ -4,3 +4,9 @@
   replacement: ''
   package: testing/incident
   test: TestApprovalKeepsTheReplacedCopyOfADecommissionedNode
+- name: holder_of_quarantined_tables_is_listed
+  file: meta/diagnosis/quarantined_copies.go
+  text: 's.scheduler.NoteUnlistedCopy(item.Partition, node)'
+  replacement: ''
+  package: testing/incident
+  test: TestQuarantinedTableOfAFormerCopyRepairsALostBlock
