@@ -113,8 +113,8 @@ func (c *Cluster) addCommittedEntry() {
 }
 
 // checkHalt requires, also outside the fault model, that the log of a service that halts lacks an entry that has reached a node. An
-// unconfirmed entry does not count if it is of an earlier epoch, or of a forced rebuild above the log's. A cluster version that
-// can store no dispute halts in its place.
+// unconfirmed entry does not count if it is of an earlier epoch, or of a forced rebuild above the log's. Nor does any entry of an
+// earlier epoch that the reports of a forced rebuild cover. A cluster version that can store no dispute halts in its place.
 func (c *Cluster) checkHalt() {
 	state := c.GetState()
 	if state.Roster != nil && !state.Definition.HasVersion(model.StoredDisputeVersion) {
@@ -123,7 +123,8 @@ func (c *Cluster) checkHalt() {
 	for revision, entry := range c.confirmations.entries {
 		isForced := slices.ContainsFunc(entry.lineage.ListForcedRebuilds(), func(rebuild model.Leadership) bool { return rebuild.Epoch == revision.Epoch })
 		isLostByTheMembers := revision.Epoch == state.Applied.Epoch || revision.Epoch.IsAfter(state.Applied.Epoch) && (!isForced || state.Roster == nil)
-		if !state.Contains(revision) && (entry.isConfirmed || isLostByTheMembers && (entry.isAssigned || len(entry.holders) > 0)) {
+		isReported := state.Applied.Epoch.IsAfter(revision.Epoch) && state.Lineage.HasReportedFrom(state.Lineage.FindFork(&entry.lineage))
+		if !state.Contains(revision) && (entry.isConfirmed && !isReported || isLostByTheMembers && (entry.isAssigned || len(entry.holders) > 0)) {
 			return
 		}
 	}
