@@ -8,4 +8,6 @@
 
 **Fix.** The test compares the sets. A holder that was removed and chosen again has a new grant, so it still fails.
 
-**Also seen.** At one of 40 seeds (35), the only holder of a node counts as lagging, and the leader exchanges it for another peer in one entry. The node keeps a holder, and the test, which forbids any exchange, fails at that seed.
+**Open.** At one of 40 seeds (35), the only holder of a node counts as lagging, and the leader exchanges it for another peer in one entry. The node keeps a holder, and the test, which forbids any exchange, fails at that seed
+(`TestOnsetOfAnOverloadExchangesAMarkHolder`, an expected failure). No fix was built: a holder whose delay rises first looks like the one slow disk that the exchange exists for, and waiting for the others
+would delay every write behind such a disk.

@@ -11,6 +11,7 @@ import (
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -39,27 +40,48 @@ func TestRestartsOfALoneSurvivorKeepItsProofByMark(t *testing.T) {
 	})
 }
 
+// overloadDisks gives each node count holders, and writes to slow disks. It returns the state before the overload.
+func (s *scenario) overloadDisks(count model.HolderCount) (before *metastate.State) {
+	require.NoError(s.t, s.SetSettings("mark_holders="+count.String()))
+	s.waitForHolderCount(int(count))
+	s.Run(observationPeriod)
+	before = s.GetState().Clone()
+	for index, node := range s.Nodes {
+		if node != s.b || count == 1 { // Only its holders show b the overload.
+			node.SlowDisk(time.Duration(400+50*index) * time.Millisecond)
+		}
+	}
+	for range 100 {
+		for partition := range model.PartitionID(s.Config.Partitions) {
+			s.RouteWrite(wire.OperationSet, s.newKey(partition), time.Second)
+		}
+		s.Run(70 * time.Millisecond)
+	}
+	return before
+}
+
 func TestGeneralOverloadRemovesNoMarkHolder(t *testing.T) {
 	variants := map[string]model.HolderCount{"one holder": 1, "three holders": 3}
 	runVariants(t, markOptions, variants, func(s *scenario, count model.HolderCount) {
-		require.NoError(s.t, s.SetSettings("mark_holders="+count.String()))
-		s.waitForHolderCount(int(count))
-		s.Run(observationPeriod)
-		before := s.GetState().Clone()
-		for index, node := range s.Nodes {
-			if node != s.b || count == 1 { // Only its holders show b the overload.
-				node.SlowDisk(time.Duration(400+50*index) * time.Millisecond)
-			}
-		}
-		for range 100 {
-			for partition := range model.PartitionID(s.Config.Partitions) {
-				s.RouteWrite(wire.OperationSet, s.newKey(partition), time.Second)
-			}
-			s.Run(70 * time.Millisecond)
-		}
+		before := s.overloadDisks(count)
 		for _, node := range s.Nodes {
 			// A search lists a lagging holder last. One that was removed and chosen again would have a new grant.
 			require.ElementsMatch(s.t, before.GetNode(node.ID).GetMarkHolders(), s.GetState().GetNode(node.ID).GetMarkHolders(), getName(node))
+		}
+	})
+}
+
+// At this seed, a holder counts as lagging before the delays of the other nodes count as noise.
+func TestOnsetOfAnOverloadExchangesAMarkHolder(t *testing.T) {
+	t.Parallel()
+	options := markOptions
+	options.Seed = 35
+	runScenario(t, options, func(s *scenario) {
+		before := s.overloadDisks(1)
+		for _, node := range s.Nodes {
+			holders := s.GetState().GetNode(node.ID).GetMarkHolders()
+			require.Len(s.t, holders, 1)
+			knownbug.AllowSymptom(s.t, 6202, holders[0] != before.GetNode(node.ID).GetMarkHolders()[0], "an overload replaces a holder by one that is as slow")
 		}
 	})
 }
