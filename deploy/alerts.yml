@@ -26,6 +26,11 @@ groups:
         expr: salvor_alarms_by_severity{severity="critical"} > 0
         labels: {severity: page}
         annotations: {summary: "The cluster has raised an alarm. Run: salvor status"}
+      - alert: SalvorDisksStallWrites
+        expr: count(rate(salvor_node_log_sync_seconds_total[30s]) / rate(salvor_node_log_syncs_total[30s]) > 1) >= 2
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "The log syncs of {{ $value }} nodes take over 1 s on average, so writes stall or fail. Check their storage"}
       - alert: SalvorWarning
         expr: salvor_alarms_by_severity{severity="warning"} > 0
         for: 2m

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -105,5 +106,19 @@ func TestOldStallDoesNotDelayTheDetectionOfAHungDisk(t *testing.T) {
 		s.RouteWrite(wire.OperationSet, s.newKey(0), waitTimeout)
 		s.waitUntil("the primary has left the write set", func() bool { return len(s.getWriteSet()) < len(s.Nodes) })
 		require.Less(s.t, s.Now()-startedAt, 6500*time.Millisecond)
+	})
+}
+
+func TestStatusReportsDisksThatFailEveryWrite(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		for _, node := range s.Nodes {
+			node.SlowDisk(4500 * time.Millisecond)
+		}
+		for key, count := s.newKey(0), 0; count < 10; count++ {
+			write := s.RouteWrite(wire.OperationSet, key, 4*time.Second)
+			s.Run(4 * time.Second)
+			require.False(s.t, write.IsOK())
+		}
+		knownbug.ExpectSymptom(s.t, 6001, len(s.GetLeader().GetStatus().Conditions) == 0, "no condition while equally slow disks fail the writes")
 	})
 }
