@@ -173,6 +173,8 @@ func (r *runner) finishTransaction(write *Write, result *Result) Outcome {
 	r.view.VisitOperations(func(operation model.Operation, isUserKey bool) {
 		if operation.SharedPrefix = prefix.Combine(operation.SharedPrefix); isUserKey {
 			r.keys = model.AppendSized(r.keys, operation.Key)
+		} else {
+			result.ElementKeySize += len(operation.Key)
 		}
 		if operation.Type == model.TypeElement {
 			r.source.machine.hints.notePut(operation.Key)

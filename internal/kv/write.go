@@ -78,6 +78,8 @@ type Result struct {
 	StoredSize   int
 	// AddedSize is the bytes of stored values that the entry holds.
 	AddedSize int
+	// ElementKeySize is the bytes of the table keys of the elements that a transaction writes or deletes.
+	ElementKeySize int
 }
 
 // Evaluate executes write against the end of the log, and fills the zero result. It changes no state: a final entry takes

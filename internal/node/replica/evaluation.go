@@ -45,7 +45,7 @@ func (r *Replica) evaluateWrite(write *waitingWrite) {
 		r.finishRead(write.caller, r.grantBallot, result.Barrier, result.Response, nil)
 	case outcome == kv.OutcomeSet && write.Entry.Kind == model.EntryTransaction && r.CheckSpace().Status != wire.StatusOK:
 		r.refuseWrite(write, r.CheckSpace())
-	case outcome == kv.OutcomeDelete && !r.primary.checkpoints.AdmitDelete(len(write.Entry.Key), result.StoredSize):
+	case outcome == kv.OutcomeDelete && !r.primary.checkpoints.AdmitDelete(len(write.Entry.Key)+result.ElementKeySize, result.StoredSize):
 		r.refuseWrite(write, wire.Response{Status: wire.StatusTryAgain, Detail: "the disks are full, and a merge must first apply the earlier deletes"})
 	case (outcome == kv.OutcomeRewrite || outcome == kv.OutcomeConfirmation) &&
 		!r.primary.checkpoints.AdmitRewrite(len(write.Entry.Key)+result.StoredSize):

@@ -37,3 +37,48 @@ func TestExpiryOfACollectionFreesAFullCluster(t *testing.T) {
 		s.waitUntilValueIsAccepted()
 	})
 }
+
+// The delete of a member stores its name twice, so it first takes as much space as it will free.
+func TestPopsOfLongMembersWaitForAMergeOnAFullCluster(t *testing.T) {
+	runScript(t, smallDiskOptions, func(s *scenario) {
+		const popCount, membersPerPop = 100, 8
+		random := rand.NewChaCha8([32]byte{})
+		for range popCount {
+			add := sim.NewTransaction("ZADD queue")
+			for range membersPerPop {
+				member := make([]byte, 1000)
+				_, _ = random.Read(member)
+				add.Commands[0] = append(add.Commands[0], []byte("1"), member)
+			}
+			require.True(s.t, s.request(wire.OperationTransaction, add).IsOK())
+		}
+		s.flushAllEntries()
+		s.waitUntil("the cluster is full", func() bool {
+			for _, node := range s.Nodes {
+				node.Disk.SetFreeBytes(new(int64(1 << 20)))
+			}
+			return s.a.GetReplica(0).FindFullMember() != ""
+		})
+		for _, node := range s.Nodes {
+			node.Disk.SetFreeBytes(nil) // The primary learns of this only later.
+		}
+		pop, calls := sim.NewTransaction(fmt.Sprint("ZPOPMIN queue ", membersPerPop)), []*sim.Call{}
+		s.WithTransaction(pop, func() {
+			for range popCount {
+				calls = append(calls, s.Send(s.a.ID, wire.OperationTransaction, "queue"))
+			}
+		})
+		s.Run(time.Second)
+		acceptedCount := 0
+		for _, call := range calls {
+			if call.IsOK() {
+				acceptedCount++
+			} else {
+				require.Contains(s.t, call.Response.Detail, "a merge must first apply the earlier deletes")
+			}
+		}
+		require.Positive(s.t, acceptedCount)
+		require.Less(s.t, acceptedCount, popCount/3)
+		s.pollUntil(time.Minute, "a further pop is accepted", func() bool { return s.request(wire.OperationTransaction, pop).IsOK() })
+	})
+}
