@@ -11,6 +11,9 @@
 
 **Tests.** `TestReplayUndoesNoImportThatALostRemovalHasSkipped`. The finder's script passes with `recreate-deleted`.
 
+An independent test of the fix found two more cases: a pop that emptied the key dropped the record of the skipped write, and a second loss of the batch dropped the skipped command.
+Both are `undecidable` now (`TestSkippedImportOutlastsAnEmptiedKey`, `TestImportOfASecondLossThatWasSkippedBecauseOfTheFirst`), the second only if one replay has the items of both losses.
+
 **Cost.** Such an import writes every key of its input, once for each approval. That aborts a `WATCH`, appears in the feed, and makes more lost writes need a review.
 
 **Open.** The record of a string has its value, and the values that one batch skips can exceed an entry. The first form then refused the batch for good: its bounds are fixed, so that an import can resume.

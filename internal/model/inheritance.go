@@ -22,8 +22,8 @@ const (
 // AssignmentIsRequired is the highest bit of the value of a string, once a write has been skipped only because its key exists.
 const AssignmentIsRequired Assignment = 1 << 63
 
-// AssignmentFollowsExpiry is a bit of the value of a key, once an expiry from before a loss may have removed the writes after that loss,
-// or the string that a later write has then extended from nothing. Only an assignment or a delete of the whole key clears it.
+// AssignmentFollowsExpiry is a bit of the value of a key that may lack acknowledged writes because of its state from before a loss: its expiry has
+// removed later writes or a string that they extend, or a write was skipped before it was emptied. Only an assignment or a delete of the whole key clears it.
 const AssignmentFollowsExpiry Assignment = 1 << 62
 
 // NewAssignment returns the assignment at decree.

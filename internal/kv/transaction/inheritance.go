@@ -100,6 +100,8 @@ func (k *Key) deleteEmptyCollection() {
 	hasInheritance := inheritance != model.Inheritance{} || k.transaction.mayPrecedeReplay() && k.GetType() != model.TypeNone
 	if k.Delete(); hasInheritance {
 		k.record.Inheritance = model.EmptiedInheritance
-		k.record.Inheritance.Value |= inheritance.Value & model.AssignmentFollowsExpiry
+		if inheritance.Value.HasFlag(model.AssignmentFollowsExpiry) || inheritance.Expiry.HasFlag(model.AssignmentIsModified) {
+			k.record.Inheritance.Value |= model.AssignmentFollowsExpiry
+		}
 	}
 }

@@ -14,14 +14,16 @@ func TestRepairNamesOnlyTheStepsThatHelp(t *testing.T) {
 		result   Verification
 		expected string
 	}{
-		"intact":  {Verification{}, ""},
-		"forked":  {Verification{Gaps: []Gap{{Cause: archive.ErrForked.Error()}}}, ""},
-		"gap":     {Verification{Gaps: []Gap{{Cause: causeArchiveEnd}}}, prefix + "run `archive sync`."},
-		"corrupt": {Verification{Problems: []Problem{{}}}, prefix + "run `archive verify --remove-damaged` and then `archive sync`."},
-		"removed": {Verification{Problems: []Problem{{}}, ObjectsRemoved: 1}, prefix + "run `archive sync`."},
+		"intact":          {Verification{}, ""},
+		"forked":          {Verification{Gaps: []Gap{{Cause: archive.ErrForked.Error()}}}, ""},
+		"gap":             {Verification{Gaps: []Gap{{Cause: causeArchiveEnd}}}, prefix + "run `archive sync`."},
+		"missing lineage": {Verification{Problems: []Problem{{}}}, prefix + "run `archive sync`."},
+		"corrupt":         {Verification{Problems: []Problem{{IsRemovable: true}}}, prefix + "run `archive verify --remove-damaged` and then `archive sync`."},
+		"removed":         {Verification{Problems: []Problem{{IsRemovable: true}}, ObjectsRemoved: 1}, prefix + "run `archive sync`."},
 		"bad sector": {
 			Verification{Problems: []Problem{{IsUnreadable: true}}},
-			prefix + "delete each file that cannot be read, and then run `archive verify --remove-damaged` and then `archive sync`.",
+			prefix + "run `salvor scrub`. Only if that reaches every node and leaves no block unrepairable, delete each file with a bad sector, " +
+				"and run `archive verify --remove-damaged` and then `archive sync`.",
 		},
 	} {
 		require.Equal(t, test.expected, test.result.DescribeRepair(), name)

@@ -2,6 +2,7 @@ package archives
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -22,8 +23,9 @@ type Verification struct {
 type Problem struct {
 	Object string `json:"object"`
 	Cause  string `json:"cause"`
-	// IsUnreadable is set for a file with a bad sector, which Verify never removes.
+	// IsUnreadable is set for a file with a bad sector, which Verify never removes. IsRemovable is set for an object that it can remove.
 	IsUnreadable bool `json:"-"`
+	IsRemovable  bool `json:"-"`
 }
 
 // IsIntact reports whether no object is damaged, and the newest archived entries can be restored.
@@ -41,15 +43,14 @@ func (v *Verification) DescribeRepair() string {
 	if v.IsIntact() || v.IsForked() {
 		return ""
 	}
-	steps := ""
-	if slices.ContainsFunc(v.Problems, func(problem Problem) bool { return problem.IsUnreadable }) {
-		steps += "delete each file that cannot be read, and then "
-	}
-	// The deletion of an unreadable table leaves the checkpoints that name it.
-	if steps != "" || len(v.Problems) > 0 && v.ObjectsRemoved == 0 {
-		steps += "run `archive verify --remove-damaged` and then "
-	} else {
-		steps += "run "
+	steps := "run "
+	switch {
+	case slices.ContainsFunc(v.Problems, func(problem Problem) bool { return problem.IsUnreadable }):
+		// The file's other sectors may be the last copy of a block. Its deletion leaves the checkpoints that name it.
+		steps = "run `salvor scrub`. Only if that reaches every node and leaves no block unrepairable, delete each file with a bad sector, " +
+			"and run `archive verify --remove-damaged` and then "
+	case v.ObjectsRemoved == 0 && slices.ContainsFunc(v.Problems, func(problem Problem) bool { return problem.IsRemovable }):
+		steps = "run `archive verify --remove-damaged` and then "
 	}
 	return "Only the cluster that has written the archive can repair it. While every partition is healthy, " + steps + "`archive sync`."
 }
@@ -72,7 +73,9 @@ func (s *Source) Verify(removesDamaged bool) (*Verification, error) {
 	result := &Verification{ObjectsChecked: found.ObjectCount, BytesChecked: found.ByteCount, Problems: []Problem{}}
 	var damaged []string
 	for _, problem := range found.Problems {
-		result.Problems = append(result.Problems, Problem{problem.Name, problem.Err.Error(), len(problem.RemovableNames) == 0})
+		result.Problems = append(result.Problems, Problem{
+			problem.Name, problem.Err.Error(), errors.Is(problem.Err, archive.ErrUnreadable), len(problem.RemovableNames) > 0,
+		})
 		damaged = append(damaged, problem.RemovableNames...)
 	}
 	if slices.Sort(damaged); removesDamaged && len(damaged) > 0 {

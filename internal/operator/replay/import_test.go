@@ -52,6 +52,25 @@ func TestReplayUndoesNoImportThatALostRemovalHasSkipped(t *testing.T) {
 	}
 }
 
+func TestSkippedImportOutlastsAnEmptiedKey(t *testing.T) {
+	p := newTestPartition(t)
+	defer p.cluster.Close()
+	p.runScript("RPUSH k old")
+	p.loseWrites("DEL k", false)
+	p.importLists(model.LossRecreateDeleted, "k")
+	p.runScript("LPOP k")
+	require.Equal(t, "undecidable", p.replayItems(Options{}))
+}
+
+func TestImportOfASecondLossThatWasSkippedBecauseOfTheFirst(t *testing.T) {
+	p := newTestPartition(t)
+	defer p.cluster.Close()
+	p.runScript("SET k old")
+	p.loseWrites("DEL k", false)
+	p.loseRequests(func() { p.importLists(model.LossRecreateDeleted, "k") }, false)
+	require.Equal(t, "applied undecidable", p.replayItems(Options{}))
+}
+
 func TestImportWhoseSkippedValuesExceedAnEntry(t *testing.T) {
 	p := newTestPartition(t)
 	defer p.cluster.Close()

@@ -38,7 +38,7 @@ func (t *lostTransaction) mayReviveString(key api.Text, older *lostTransaction) 
 	})
 }
 
-// hasSkippedExpiry reports whether the condition of an expiry of key in t has failed on an expiry that lacks the write older.
+// hasSkippedExpiry reports whether the condition of an expiry or an import of key in t has failed on a state that lacks the write older.
 func (t *lostTransaction) hasSkippedExpiry(key api.Text, older *lostTransaction) bool {
 	return slices.Contains(t.expiryKeys, string(key)) && slices.ContainsFunc(t.results, func(result api.QuarantinedWrite) bool {
 		return string(result.Key) == string(key) && t.skipsWrite(result.ExpiryBelow, &older.candidate)

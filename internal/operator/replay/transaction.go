@@ -24,7 +24,7 @@ type lostTransaction struct {
 	// results has the new state of each key that a log entry writes.
 	results    []api.QuarantinedWrite
 	setsExpiry bool
-	// expiryKeys lists the keys of the commands that only change an expiry. The results state their effects.
+	// expiryKeys lists the keys of the commands that only change an expiry, or that an import has skipped. The results state their effects.
 	expiryKeys []string
 	// withheld is the outcome, with reason, if the primary answers model.ReplayWithheld.
 	withheld Outcome
@@ -157,6 +157,8 @@ func (t *lostTransaction) addCommands(content *api.QuarantinedTransaction) {
 		var reply []byte
 		reply, replies = command.CutReplies(replies, 1)
 		switch changes := command.SplitChanges(words); {
+		case command.IsKeyword(words[0], command.NameLoad) && command.HasError(reply):
+			t.expiryKeys = append(t.expiryKeys, string(words[1]))
 		case len(changes) == 0 || command.HasError(reply):
 		case changes[0].Effect == command.EffectExpiry && string(reply) == ":1\r\n" && isPastExpiry(words, t.Time):
 			t.request.Commands = append(t.request.Commands, newWords("DEL", words[1]))
