@@ -8,6 +8,6 @@
 
 **Fix.** A release records its name too. If a full disk refuses that record, the item is still removed.
 
-**Test.** `TestReleasedItemStaysRemovedAfterARestart`.
+**Test.** `TestReleasedItemStaysRemovedAfterARestart`. On real processes, the item returned at the restart with 76fac1a5, and did not with the fix.
 
 **Cost.** One small file write for each release, and a node releases one item at a time.
