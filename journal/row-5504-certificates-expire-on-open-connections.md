@@ -16,7 +16,10 @@ whereas open connections leave time for a renewal.
 **A node (5505)** with an expired certificate kept its primaries, which no new Go client could reach. It now counts as an unfit primary, so the ordinary handoff moves them, and returns them after the renewal.
 It stays a backup while its links are open. A successor needs new connections, so a partition moves only if two of its live copies have certificates that last another minute.
 Nothing moves when all expire together, nor when only the first of them is renewed. An impairment was rejected, since it would also have dropped working backups.
-The tests are `TestNodeWithAnExpiredCertificateLosesItsPrimaries` and `TestPrimaryWithAnExpiredCertificateStaysWithoutTwoValidOnes`.
+An independent test of the fix found that a second expiry made the first node fit again, and moved primaries back to it. No such handoff now goes to an expired node (`TestPrimaryDoesNotReturnToAnExpiredNodeWhenASecondOneExpires`).
+The other tests are `TestNodeWithAnExpiredCertificateLosesItsPrimaries` and `TestPrimaryWithAnExpiredCertificateStaysWithoutTwoValidOnes`.
 
 **Cost.** A Go client that has not renewed stops at the expiry, not at its next reconnection.
 A partition that has moved continues with two members if its new primary has no open link to the expired node.
+The same test showed that the expired node's own RESP clients get `TRYAGAIN` for a moved partition, if that node has not yet sent its new primary a request.
+The handoff stays: without it, that partition is out of reach for every new Go client, and for the clients of each valid node that restarts.

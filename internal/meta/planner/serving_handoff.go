@@ -155,6 +155,9 @@ func (p *Planner) requestHandoff(record *model.Record, primary *model.Copy) (isA
 	if slices.ContainsFunc(record.Copies, func(holder model.Copy) bool { return holder.Leaving }) {
 		return false // The seal would cancel the move.
 	}
+	if p.HasExpiredCertificate(record.Copies[preferred].Node) {
+		return false // It is fit to keep the role, but a new primary needs new connections.
+	}
 	if dueAt := p.ChangedAt + handoffDelay; p.Now < dueAt {
 		p.setDeadline(dueAt)
 		return false

@@ -57,3 +57,18 @@ func TestPrimaryWithAnExpiredCertificateStaysWithoutTwoValidOnes(t *testing.T) {
 		s.waitUntil("a backup serves", s.isServedByFormerBackup)
 	})
 }
+
+func TestPrimaryDoesNotReturnToAnExpiredNodeWhenASecondOneExpires(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.setCertificateLifetime(0, s.a)
+		s.Run(handoffPeriod)
+		s.waitUntil("a backup serves", s.isServedByFormerBackup)
+		ballot, backup := s.GetRecord(0).Ballot, s.b
+		if s.getServer() == s.b {
+			backup = s.c
+		}
+		s.setCertificateLifetime(0, backup)
+		s.Run(handoffPeriod)
+		require.Equal(s.t, ballot, s.GetRecord(0).Ballot)
+	})
+}
