@@ -23,7 +23,10 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
-const waitTimeout = 20 * time.Second
+// waitTimeout bounds a wait in simulated time. In real time, a wait only ends a hang, so it exceeds any stall of a busy machine.
+const waitTimeout, realWaitTimeout = 20 * time.Second, 2 * time.Minute
+
+var processStart = time.Now()
 
 // TestMain runs more tests at once than there may be cores: they mostly wait for protocol timeouts.
 func TestMain(m *testing.M) {
@@ -35,7 +38,11 @@ func TestMain(m *testing.M) {
 
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
-	require.Eventually(t, condition, waitTimeout, time.Millisecond, "timeout waiting until %s", description)
+	timeout := realWaitTimeout
+	if time.Now().Before(processStart) { // The clock of a synctest bubble starts in the year 2000.
+		timeout = waitTimeout
+	}
+	require.Eventually(t, condition, timeout, time.Millisecond, "timeout waiting until %s", description)
 }
 
 func newDisk() *fault.Disk { return fault.NewDisk(func() time.Duration { return 0 }) }
