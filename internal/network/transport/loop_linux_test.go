@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
@@ -38,6 +40,20 @@ func startLoop(t *testing.T, endpoint *Endpoint) *poller.Poller {
 	return events
 }
 
+// suspendUserTimeout keeps the kernel from ending a connection whose receive window stays closed during a stall of this process.
+func suspendUserTimeout(endpoint *Endpoint) {
+	wrapConn := endpoint.WrapConn
+	endpoint.WrapConn = func(conn net.Conn, peer string) net.Conn {
+		if socket, err := conn.(syscall.Conn).SyscallConn(); err == nil {
+			_ = socket.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 0) })
+		}
+		if wrapConn != nil {
+			return wrapConn(conn, peer)
+		}
+		return conn
+	}
+}
+
 // echoLoop is the endpoint n1, whose Loop returns each message.
 type echoLoop struct {
 	address string
@@ -49,6 +65,7 @@ type echoLoop struct {
 }
 
 func startEchoLoop(t *testing.T, endpoint *Endpoint, memoryLimit int64) *echoLoop {
+	suspendUserTimeout(endpoint)
 	events := startLoop(t, endpoint)
 	server := &echoLoop{address: porttest.ReserveAddress(t), pool: NewMemoryPool(memoryLimit), quota: NewQuota(2), closes: make(chan struct{}, 16)}
 	listener := server.quota.LimitListener(porttest.OpenListenerAt(t, server.address))
@@ -69,7 +86,9 @@ func startEchoLoop(t *testing.T, endpoint *Endpoint, memoryLimit int64) *echoLoo
 }
 
 func (s *echoLoop) dialConn(t *testing.T, endpoint *Endpoint, channel Channel) *Conn {
-	socket, err := endpoint.Dial(t.Context(), "n1", s.address, channel)
+	dialer := *endpoint
+	suspendUserTimeout(&dialer)
+	socket, err := dialer.Dial(t.Context(), "n1", s.address, channel)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
 	return NewConn(socket)
