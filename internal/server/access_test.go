@@ -36,7 +36,7 @@ func (c *testCluster) sendHTTP(credentialName, method, address, path, body strin
 		credential := credentialstest.Load(c.t, c.Cluster, credentialName)
 		roundTripper.TLSClientConfig.Certificates = credential.NewClientConfig(credentials.Identity{}).Certificates
 	}
-	require.NoError(c.t, stalltest.RepeatAfterStall(func() error {
+	require.NoError(c.t, stalltest.RepeatAfterStall(c.t, func() error {
 		request, err := http.NewRequestWithContext(c.t.Context(), method, scheme+address+path, strings.NewReader(body))
 		require.NoError(c.t, err)
 		response, err := roundTripper.RoundTrip(request)

@@ -140,7 +140,7 @@ func (c *testCluster) openAdminClient(credentialName string) *admin.Client {
 }
 
 func (c *testCluster) dialProcess(endpoint *transport.Endpoint, name, address string, channel transport.Channel) (socket net.Conn) {
-	require.NoError(c.t, stalltest.RepeatAfterStall(func() (err error) {
+	require.NoError(c.t, stalltest.RepeatAfterStall(c.t, func() (err error) {
 		socket, err = endpoint.Dial(c.t.Context(), name, address, channel)
 		return err
 	}))

@@ -39,7 +39,7 @@ func TestRepeatedRevocationsSkipAProcessThatHasFailed(t *testing.T) {
 	for index := range revocations {
 		revocations[index] = wire.Revocation{Subject: fmt.Sprint("former", index), IssuedThrough: 1}
 	}
-	require.NoError(t, stalltest.RepeatAfterStall(func() error {
+	require.NoError(t, stalltest.RepeatAfterStall(t, func() error {
 		connectionCount.Store(0)
 		return operator.RepeatRevocations(t.Context(), revocations)
 	}))

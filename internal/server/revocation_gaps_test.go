@@ -49,7 +49,7 @@ func TestCommandAfterTheRevocationOfAServer(t *testing.T) {
 	require.NoError(t, err)
 	revocation, err := credentials.NewRevocation(c.Cluster, "n2", false)
 	require.NoError(t, err)
-	require.NoError(t, stalltest.RepeatAfterStall(func() error {
+	require.NoError(t, stalltest.RepeatAfterStall(t, func() error {
 		return joinReportErrors(c.openAdminClient("operator").Revoke(t.Context(), revocation)[:1])
 	}))
 	require.Eventually(t, func() bool {

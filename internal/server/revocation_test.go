@@ -27,16 +27,20 @@ func (c *testCluster) revokeCredential(name string) {
 	revocation, err := credentials.NewRevocation(c.Cluster, name, false)
 	require.NoError(c.t, err)
 	operator := c.openAdminClient("operator")
-	require.NoError(c.t, stalltest.RepeatAfterStall(func() error { return joinReportErrors(operator.Revoke(c.t.Context(), revocation)) }))
+	require.NoError(c.t, stalltest.RepeatAfterStall(c.t, func() error { return joinReportErrors(operator.Revoke(c.t.Context(), revocation)) }))
 }
 
 // requireRevocationOfPassword requires that the open connection of redisClient refuses command once the password is revoked.
 func (c *testCluster) requireRevocationOfPassword(name string, redisClient *redis.Client, command ...any) {
-	const pauseDuration = 2 * time.Second // A node that stalls for this long closes its connections, and the client's next one must fail in AUTH.
-	start := time.Now()
-	require.NoError(c.t, redisClient.Ping(c.t.Context()).Err())
-	c.revokeCredential(name + ".password")
-	if err := redisClient.Do(c.t.Context(), command...).Err(); time.Since(start) < pauseDuration || !redis.HasErrorPrefix(err, "WRONGPASS") {
+	var err error
+	hasStalled := stalltest.DetectStall(func() {
+		require.NoError(c.t, redisClient.Ping(c.t.Context()).Err())
+		c.revokeCredential(name + ".password")
+		err = redisClient.Do(c.t.Context(), command...).Err()
+	})
+	if hasStalled && redis.HasErrorPrefix(err, "WRONGPASS") {
+		c.t.Log("the node has closed the connection after a stall, and refuses the password on the next one")
+	} else {
 		require.ErrorContains(c.t, err, "has been revoked")
 	}
 }

@@ -75,7 +75,7 @@ func TestEachRoleOpensOnlyItsChannels(t *testing.T) {
 		for channel := ChannelLive; channel <= ChannelRaft; channel++ {
 			for name, address := range addresses {
 				var conn net.Conn
-				if err := stalltest.RepeatAfterStall(func() (err error) {
+				if err := stalltest.RepeatAfterStall(t, func() (err error) {
 					conn, err = endpoint.Dial(t.Context(), name, address, channel)
 					return err
 				}); err != nil {
