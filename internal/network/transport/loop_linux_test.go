@@ -45,7 +45,9 @@ func suspendUserTimeout(endpoint *Endpoint) {
 	wrapConn := endpoint.WrapConn
 	endpoint.WrapConn = func(conn net.Conn, peer string) net.Conn {
 		if socket, err := conn.(syscall.Conn).SyscallConn(); err == nil {
-			_ = socket.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 0) })
+			_ = socket.Control(func(descriptor uintptr) {
+				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 0)
+			})
 		}
 		if wrapConn != nil {
 			return wrapConn(conn, peer)
