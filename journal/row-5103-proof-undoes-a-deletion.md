@@ -16,10 +16,13 @@ attempt only under a confirmed assignment (`TestCopyThatCompletesTheQuorumRepair
 **A third step.** The same test found the stale request in two more ways. The quorum was lost during an attempt that a slow archive had lengthened, so the primary now checks again before it asks
 (`TestQuorumThatIsLostDuringTheLastAttemptRepeatsIt`). And a primary of 3dd9de4 has no such check, so the leader postpones only from cluster version 5. That case ran only on real processes.
 
-**The invariant.** Three patches had each narrowed the time in which a request could go stale, and one lease was left. The rule that replaces them: *a deletion is proposed within a lease of its last attempt
-(or of its last stored page), and with a quorum at every planning, or not at all.* The primary marks an older request as expired, which covers an election and an outage of the members. The leader marks one that it has postponed.
+**The invariant.** Three patches had each narrowed the time in which a request could go stale, and one lease was left. The rule that replaces them: *a deletion reaches the leader that records it within a lease of its last attempt,
+and has a quorum at every planning, or it is not recorded.* The primary marks an older request as expired, which covers an election and an outage of the members. The leader marks one that it has postponed.
 A primary cannot withdraw a request, because an earlier leader may have proposed it and its checkpoint must not change meanwhile. So the leader answers an expired one with a new ballot, whose primary starts a new last attempt
 (`TestDelayedDeletionRepeatsTheLastAttempt`). The earlier checks stay, because they save that ballot.
+
+The first version allowed one lease for each page of the key sets, including its commit. An independent test of it gave the members' disks 300 ms of latency: every ballot expired at its first page, and the partition was
+handed off without end. A leader now takes the primary's mark only from the first request that it receives (`TestSlowCommitsOfPagesExpireNoDeletion`).
 
 **The diagnosis.** Cluster version 4 records a deletion without a quorum, and the flush that removes the block waits for one. `diagnose` took the block for an approval without a deletion, and said that a copy could
 save its keys. It now lists only blocks that no deletion has (`TestDiagnosisCallsNoDeletedBlockRepairable`).

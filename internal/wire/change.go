@@ -48,7 +48,7 @@ type ChangeRequest struct {
 	// Page is the first page of Deletion.Paged that the record does not count, or nil.
 	Page *model.KeySetPage
 	// IsExpired is set for a ChangeDeletion that has waited since its last attempt, so that a copy with the blocks may have returned.
-	// The leader answers it with a new ballot, whose primary repeats that attempt. It needs model.ExpiredDeletionVersion.
+	// A leader that first receives it so issues a new ballot, whose primary repeats that attempt. It needs model.ExpiredDeletionVersion.
 	IsExpired bool
 }
 
@@ -57,5 +57,5 @@ func (r *ChangeRequest) IsLaterDeletionStep(earlier *ChangeRequest) bool {
 	if r.Deletion.Sequence != earlier.Deletion.Sequence {
 		return r.Deletion.Sequence > earlier.Deletion.Sequence
 	}
-	return !earlier.IsExpired && (r.IsExpired || earlier.Page != nil && (r.Page == nil || r.Page.Index > earlier.Page.Index))
+	return earlier.Page != nil && (r.Page == nil || r.Page.Index > earlier.Page.Index)
 }

@@ -49,9 +49,8 @@ type Applier struct {
 	// request is set in phaseRequested, and pages holds those of request.Paged.
 	request *model.Deletion
 	pages   []model.KeySetPage
-	// progressAt is when request was made, or when the record last counted a further page of it. awaitedPage is FindUnstagedPage at that time.
-	progressAt  time.Duration
-	awaitedPage *model.KeySetPage
+	// requestedAt is when request was made, unless that is retroactive.
+	requestedAt time.Duration
 	// suppliedAt is when the primary last had no pending install, or a source for its tables. It is 0 before the first tick.
 	suppliedAt time.Duration
 	// retryAt is the earliest start of the next last attempt.
@@ -73,10 +72,10 @@ func (a *Applier) IsDeleting() bool { return a.phase >= phaseReadingFilters }
 // GetRequestedDeletion returns the deletion that the record lacks, or nil.
 func (a *Applier) GetRequestedDeletion() *model.Deletion { return a.request }
 
-// IsRequestExpired reports whether the requested deletion has made no progress for a lease.
+// IsRequestExpired reports whether the requested deletion is older than a lease.
 func (a *Applier) IsRequestExpired() bool {
 	definition := a.env.Identity.Definition
-	return !a.request.IsRetroactive && definition.HasVersion(model.ExpiredDeletionVersion) && a.env.Now() >= a.progressAt+definition.Settings.Lease
+	return !a.request.IsRetroactive && definition.HasVersion(model.ExpiredDeletionVersion) && a.env.Now() >= a.requestedAt+definition.Settings.Lease
 }
 
 // FindUnstagedPage returns the first page of the requested deletion that the record does not count, or nil.
@@ -167,8 +166,7 @@ func (a *Applier) requestDeletion(approved []model.LostBlock) {
 			a.env.ReportError(a.partition, fmt.Errorf("read the filters of approved blocks: %w", err))
 			a.checkpoints.StartBackoff()
 		} else if deletion != nil && a.replica.GetManifest() == manifest && !slices.ContainsFunc(deletion.Blocks, isObsolete) {
-			a.phase, a.request, a.pages = phaseRequested, deletion, pages
-			a.progressAt, a.awaitedPage = a.env.Now(), a.FindUnstagedPage()
+			a.phase, a.request, a.pages, a.requestedAt = phaseRequested, deletion, pages, a.env.Now()
 			a.replica.ScheduleChanges()
 		}
 	})
@@ -194,12 +192,9 @@ func (a *Applier) finishDeletionRequest() {
 	}
 }
 
-// Tick records earlier approvals, and notes the progress of a requested deletion, and whether a pending install has a source.
+// Tick records earlier approvals, and notes whether a primary's pending install has a source.
 func (a *Applier) Tick(now time.Duration) {
 	a.finishDeletionRequest()
-	if a.phase == phaseRequested && a.FindUnstagedPage() != a.awaitedPage && !a.IsRequestExpired() {
-		a.progressAt, a.awaitedPage = now, a.FindUnstagedPage()
-	}
 	a.maybeRecordEarlierApprovals()
 	if a.installer.IsSupplied() || !a.installer.HasPending() || a.suppliedAt == 0 {
 		a.suppliedAt = now

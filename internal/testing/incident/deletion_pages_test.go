@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -45,6 +46,27 @@ func TestCopyFetchesAKeySetOfSeveralPages(t *testing.T) {
 		s.requirePagedDeletion()
 		s.ElectLeader()
 		require.Zero(s.t, s.requireNoWrongAnswerFromC(writes))
+	})
+}
+
+// A new ballot would start at the first page again, so with slow members the deletion would never end.
+func TestSlowCommitsOfPagesExpireNoDeletion(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		s.loseBlockWithoutC()
+		ballot, isDelayed := s.GetRecord(0).Ballot, false
+		interceptMessages(s, s.a.Address(), sim.Meta, sim.Deliver, func(heartbeat *wire.Heartbeat) bool {
+			if !isDelayed && slices.ContainsFunc(heartbeat.Changes, func(change wire.ChangeRequest) bool { return change.Page != nil }) {
+				isDelayed = true
+				s.HoldCommits(true)
+				s.After(2*s.Config.Settings.Lease, func() { s.HoldCommits(false) })
+			}
+			return false
+		})
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.waitUntil("the block is deleted", func() bool { return len(s.GetRecord(0).Deletions) > 0 })
+		require.True(s.t, isDelayed)
+		require.Equal(s.t, ballot, s.GetRecord(0).Ballot)
+		s.requirePagedDeletion()
 	})
 }
 

@@ -178,3 +178,9 @@
   replacement: ''
   package: testing/incident
   test: TestLoneSurvivorReadsAfterACrashThatFollowsADeletion
+- name: pages_expire_no_deletion
+  file: meta/reconfiguration/requests.go
+  text: 'request.IsExpired = known.IsExpired'
+  replacement: ''
+  package: testing/incident
+  test: TestSlowCommitsOfPagesExpireNoDeletion
