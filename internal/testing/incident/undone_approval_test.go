@@ -174,9 +174,11 @@ func TestQuorumThatIsLostDuringTheLastAttemptRepeatsIt(t *testing.T) {
 		s.Run(2 * s.Config.Settings.IsolationTimeout)
 		s.Store.Filter = nil
 		require.Equal(s.t, wire.StatusDamaged, s.Get(writes[0].Key).Response.Status)
+		ballot := s.GetRecord(0).Ballot
 		s.startNodes(s.c)
 		s.Run(observationPeriod)
 		s.requireValues(writes...)
+		require.Equal(s.t, ballot, s.GetRecord(0).Ballot, "the primary has made no request that only a new ballot ends")
 	})
 }
 
