@@ -8,8 +8,9 @@
 
 **Fix.** A reader refuses an archive whose lineage has a restore, and whose descriptors have none. The error names the object to create if the cluster is lost. A node stores that descriptor before that lineage.
 
-**Rejected.** Deleting the descriptor of the bootstrap: a store may refuse deletions, and a node with the former definition may store it again.
+An independent test of that fix corrupted the lineage too, and the restore was wrong again. So a restored cluster also deletes a descriptor with the other key hash. That alone would not do: a store may refuse
+deletions, and a node with the former definition may store it again. Only such a store, with both objects damaged, still gives the wrong hash; `verify` then exits with 3 for the lineage.
 
 **Test.** `TestRestoreRefusesAnArchiveThatHasLostItsKeyHash`.
 
-**Cost.** The commands that open an archive of cluster version 5 read its lineages once more.
+**Cost.** The commands that open an archive of cluster version 5 read its lineages once more. A restored cluster lists the descriptors whenever it stores one.

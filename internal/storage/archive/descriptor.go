@@ -35,12 +35,31 @@ func (a *Archive) PutDescriptor(definition *model.Definition) error {
 	if definition.KeyHash == model.KeyHashSlot {
 		fields = slotPrefix + fields
 	}
-	if definition.RestoreSource != nil && definition.HasVersion(model.KeyHashVersion) {
+	isRestored := definition.RestoreSource != nil && definition.HasVersion(model.KeyHashVersion)
+	if isRestored {
 		fields = restoredPrefix + fields
 	} else if definition.KeyHash != model.KeyHashSlot && definition.HasVersion(model.KeyHashVersion) {
 		fields = versionPrefix + fields
 	}
-	return a.putObject(fmt.Sprintf("%s/%d_%s", descriptorDirectory, FormatVersion, fields), encodeEnvelope(&LogHeader{}))
+	err := a.putObject(fmt.Sprintf("%s/%d_%s", descriptorDirectory, FormatVersion, fields), encodeEnvelope(&LogHeader{}))
+	if err == nil && isRestored {
+		a.deleteOverriddenDescriptors(definition.KeyHash)
+	}
+	return err
+}
+
+// deleteOverriddenDescriptors deletes those of the bootstrap if they have another key hash than restored. It ignores errors: the
+// next sync repeats it, and CheckKeyHash covers a store that refuses deletions.
+func (a *Archive) deleteOverriddenDescriptors(restored model.KeyHash) {
+	objects, _ := listObjects(a.store, descriptorDirectory)
+	var overridden []string
+	for _, object := range objects {
+		_, fields, _ := strings.Cut(path.Base(object.Name), "_")
+		if found, isValid := parseDescriptor(fields); isValid && found.Cluster == a.cluster && !found.isRestored && found.KeyHash != restored {
+			overridden = append(overridden, object.Name)
+		}
+	}
+	_ = a.deleteObjects(overridden)
 }
 
 // parseDescriptor parses the part of a name after the version.

@@ -101,7 +101,7 @@ func TestRestoreNeedsTheVersionOfTheArchive(t *testing.T) {
 	}
 }
 
-// The descriptor of the bootstrap remains, and has the key hash of the cluster file.
+// The descriptor of the bootstrap has the key hash of the cluster file.
 func TestRestoreRefusesAnArchiveThatHasLostItsKeyHash(t *testing.T) {
 	runScript(t, sim.Options{KeyHash: model.KeyHashCRC32, Configure: configureArchive}, func(s *scenario) {
 		s.writeKeys(3)
@@ -111,6 +111,7 @@ func TestRestoreRefusesAnArchiveThatHasLostItsKeyHash(t *testing.T) {
 		defer target.Close()
 		target.waitUntilHealthy()
 		require.NoError(s.t, target.SyncArchive())
+		bootstrapped := target.GetState().Definition
 		require.NoError(s.t, target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)))
 		target.waitUntilHealthy()
 		require.NoError(s.t, target.SyncArchive())
@@ -119,6 +120,11 @@ func TestRestoreRefusesAnArchiveThatHasLostItsKeyHash(t *testing.T) {
 		require.Len(s.t, restored, 1)
 		require.NoError(s.t, target.Store.Delete(restored))
 		_, err := target.OpenArchive()
+		require.ErrorContains(s.t, err, "holds no archive", "no descriptor has the other key hash, so the refusal needs no intact lineage")
+
+		// A store that refuses deletions keeps that descriptor.
+		require.NoError(s.t, archive.New(target.Store, target.GetArchiveName(), 1).PutDescriptor(bootstrapped))
+		_, err = target.OpenArchive()
 		require.ErrorContains(s.t, err, restored[0]+" for the key hash crc32")
 
 		require.NoError(s.t, target.SyncArchive())

@@ -28,3 +28,9 @@
   replacement: 'true || found.ClusterVersion'
   package: testing/incident
   test: TestRestoreRefusesAnArchiveThatHasLostItsKeyHash
+- name: overridden_descriptor_is_deleted
+  file: storage/archive/descriptor.go
+  text: 'a.deleteOverriddenDescriptors(definition.KeyHash)'
+  replacement: ''
+  package: testing/incident
+  test: TestRestoreRefusesAnArchiveThatHasLostItsKeyHash
