@@ -12,3 +12,5 @@
 
 **Cost.** With RESP3 too, redis-py does not learn of slots that move without a crash (row 270). A connection of node-redis without a library name gets no push before its first command.
 A node cannot tell redis-py with `lib_name=None` from that, so such a client must turn notifications off.
+
+An independent test of the fix found that a deferred request survived `HELLO 2`, so a RESP2 connection got pushes. That now cancels it (`TestReturnToRESP2CancelsADeferredSubscription`).

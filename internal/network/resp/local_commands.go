@@ -35,6 +35,7 @@ func handleHello(c *connection, arguments [][]byte) ([]byte, error) {
 		return nil, errNoAuth
 	}
 	if c.protocol == 2 {
+		c.handshake.defersSubscription = false
 		c.server.slotNotifier.removeSubscriber(c.pipeline)
 	}
 	return appendStructure(nil, mapReply{

@@ -33,3 +33,9 @@ func TestRedisPyGetsNoPushEvenDuringItsHandshake(t *testing.T) {
 	client.skipThroughLine("end-of-handshake")
 	require.Equal(t, 2, f.countSubscribers(), "an idle connection of node-redis")
 }
+
+func TestReturnToRESP2CancelsADeferredSubscription(t *testing.T) {
+	f := startFixture(t)
+	f.dialWithHandshake("HELLO 3; CLIENT MAINT_NOTIFICATIONS ON moving-endpoint-type internal-ip; HELLO 2")
+	require.Zero(t, f.countSubscribers())
+}
