@@ -18,6 +18,7 @@ failed as in CI without any stop. The runs also showed three bugs of the product
 | Up to 20 clusters shared the test process of `server` | At most four |
 | A dial, an HTTP request or a revocation had one attempt of 2 to 5 s | `stalltest.RepeatAfterStall` makes up to three attempts, but only while an independent goroutine measures a stall of a second |
 | The kernel ends a connection whose receive window stays closed for 4 s | The echo tests of `transport` clear `TCP_USER_TIMEOUT` |
+| A refused client had 1 s for its TLS handshake | Two minutes in `TestUnauthenticatedConnectionYieldsToANewOne` |
 | The waits of `consensus` ended after 20 s | Two minutes in real time, and 20 s in simulated time |
 | The Go client, go-redis and the operator's client had their default timeouts | Two minutes |
 
@@ -34,7 +35,8 @@ The load was 350 to 480 in the first column's runs of the first four packages, a
 `test/writes` and `test/runbook` with stops of up to 3 s, in one run each.
 
 **Still sensitive,** to a stall of at least the given length at the wrong moment: `TestAdminEndpointsRequireTheirRoles` (10 s, in an upload), `TestConcurrentSendersKeepTheirOrder` (4 s),
-`TestRESPStoreSkipsStoppedNodesAndClassifiesErrors` (presumably 5 s, in a dial), the RESP tests that keep a real request timeout, and RESP commands in `server` (2 s).
+`TestRESPStoreSkipsStoppedNodesAndClassifiesErrors` (presumably 5 s, in a dial), the RESP tests that keep a real request timeout, RESP commands in `server` (2 s),
+and `TestBusyNodeKeepsItsClients` (1.5 s). The last two also fail at a shorter stop that ends with `SIGCONT`, which a node takes for a pause by design.
 
 **What failed.** The first `RepeatAfterStall` repeated any failure that had taken 2 s. A review showed that three tests then passed although each process hung in its first revocation.
 

@@ -4,11 +4,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
 )
 
 func TestUnauthenticatedConnectionYieldsToANewOne(t *testing.T) {
 	limits := defaultLimits
 	limits.connectionCount, limits.evictionDelay = 2, 0
+	limits.shutdownTimeout = routertest.Timeout // It bounds the handshake of a refused client.
 	f := startSecureServer(t, limits)
 	first := f.dialServer()
 	first.sendInput("AUTH %s\n", f.password)
