@@ -14,4 +14,4 @@ A control without the fix was stuck after 3 s. `LPOP` and `ZREMRANGEBYRANK` stil
 
 **Cost.** On a full disk, the removal of elements can wait up to 10 s for a merge, as the delete of long keys does.
 
-**Not fixed.** A first simulation filled disks of 16 MB with such members at 0.7 MB/s. They ran out of space before the first pop, with and without the fix. The cause was not traced.
+**Not fixed.** With many partitions, pops [still take the reserve](row-6003-pops-in-many-partitions.md). A first simulation filled disks of 16 MB with such members at 0.7 MB/s. They ran out of space before the first pop, with and without the fix. The cause was not traced.
