@@ -23,3 +23,6 @@ The other tests are `TestNodeWithAnExpiredCertificateLosesItsPrimaries` and `Tes
 A partition that has moved continues with two members if its new primary has no open link to the expired node.
 The same test showed that the expired node's own RESP clients get `TRYAGAIN` for a moved partition, if that node has not yet sent its new primary a request.
 The handoff stays: without it, that partition is out of reach for every new Go client, and for the clients of each valid node that restarts.
+
+**Open (5505).** A failover while only one valid copy is live can choose the expired node. The restarted copy then cannot connect to it, so the write set stays at two, and no handoff follows until the renewal.
+An independent test of the fix showed that in 3 of 3 runs, and not with a `drain` before the stop. No change of the ranking was tried, and no test shows it.
