@@ -16,3 +16,5 @@ refuses an approval under a primary that finds less.
 **Cost.** Every 30 s, one upload, one listing and one deletion for the cluster, and one read for each node. A URL with `endpoint` costs nothing.
 
 **Limit.** Until the first comparison, up to 30 s after that node's start or an election, a loss report trusts one node's answer.
+
+**Test of the limit.** `TestApprovalBeforeTheFirstComparisonOfTheEndpoints` is an expected failure.

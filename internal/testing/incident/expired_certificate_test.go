@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
@@ -70,5 +71,18 @@ func TestPrimaryDoesNotReturnToAnExpiredNodeWhenASecondOneExpires(t *testing.T) 
 		s.setCertificateLifetime(0, backup)
 		s.Run(handoffPeriod)
 		require.Equal(s.t, ballot, s.GetRecord(0).Ballot)
+	})
+}
+
+func TestFailoverChoosesANodeWithAnExpiredCertificate(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.setCertificateLifetime(0, s.a)
+		s.Run(handoffPeriod)
+		s.waitUntil("a backup serves", s.isServedByFormerBackup)
+		s.waitForWriteSet(s.a, s.b, s.c)
+		write, primary := s.writeKey(), s.getServer()
+		s.dropReplica(primary)
+		s.requireValues(write)
+		knownbug.ExpectSymptom(s.t, 5505, s.getServer() == s.a, "the node with the expired certificate serves again")
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -131,5 +132,13 @@ func TestRestoreRefusesAnArchiveThatHasLostItsKeyHash(t *testing.T) {
 		source, err := target.OpenArchive()
 		require.NoError(s.t, err)
 		require.Equal(s.t, model.KeyHashCRC32, source.KeyHash)
+
+		lost := slices.DeleteFunc(target.Store.ListNames(), func(name string) bool {
+			return !strings.Contains(name, "_restored_") && !strings.Contains(name, "lineage")
+		})
+		require.NoError(s.t, target.Store.Delete(lost))
+		require.NoError(s.t, archive.New(target.Store, target.GetArchiveName(), 1).PutDescriptor(bootstrapped))
+		source, err = target.OpenArchive()
+		knownbug.ExpectSymptom(s.t, 6200, err == nil && source.KeyHash != model.KeyHashCRC32, "without its lineage too, the archive opens with the wrong key hash")
 	})
 }
