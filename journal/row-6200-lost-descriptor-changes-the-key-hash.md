@@ -8,7 +8,7 @@
 
 **Fix.** A reader refuses an archive whose lineage has a restore, and whose descriptors have none. The error names the object to create if the cluster is lost. A node stores that descriptor before that lineage.
 
-An independent test of that fix corrupted the lineage too, and the restore was wrong again. So a restored cluster also deletes a descriptor with the other key hash. That alone would not do: a store may refuse
+An independent test of that fix corrupted the lineage too, and the restore was wrong again. So a restored cluster also replaces a descriptor with the other key hash by one with its own. Only deleting it left a single descriptor, after whose loss a further test restored the source's older archive from the same store. That alone would not do: a store may refuse
 deletions, and a node with the former definition may store it again. Only such a store, with both objects damaged, still gives the wrong hash; `verify` then exits with 3 for the lineage.
 
 **Test.** `TestRestoreRefusesAnArchiveThatHasLostItsKeyHash`.

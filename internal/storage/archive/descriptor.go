@@ -43,23 +43,25 @@ func (a *Archive) PutDescriptor(definition *model.Definition) error {
 	}
 	err := a.putObject(fmt.Sprintf("%s/%d_%s", descriptorDirectory, FormatVersion, fields), encodeEnvelope(&LogHeader{}))
 	if err == nil && isRestored {
-		a.deleteOverriddenDescriptors(definition.KeyHash)
+		a.replaceOverriddenDescriptors(*definition)
 	}
 	return err
 }
 
-// deleteOverriddenDescriptors deletes those of the bootstrap if they have another key hash than restored. It ignores errors: the
-// next sync repeats it, and CheckKeyHash covers a store that refuses deletions.
-func (a *Archive) deleteOverriddenDescriptors(restored model.KeyHash) {
+// replaceOverriddenDescriptors gives those of the bootstrap the key hash of restored, so that the cluster keeps two descriptors, and none
+// that is wrong. It ignores errors: the next sync repeats it, and CheckKeyHash covers a store that refuses deletions.
+func (a *Archive) replaceOverriddenDescriptors(restored model.Definition) {
 	objects, _ := listObjects(a.store, descriptorDirectory)
 	var overridden []string
 	for _, object := range objects {
 		_, fields, _ := strings.Cut(path.Base(object.Name), "_")
-		if found, isValid := parseDescriptor(fields); isValid && found.Cluster == a.cluster && !found.isRestored && found.KeyHash != restored {
+		if found, isValid := parseDescriptor(fields); isValid && found.Cluster == a.cluster && !found.isRestored && found.KeyHash != restored.KeyHash {
 			overridden = append(overridden, object.Name)
 		}
 	}
-	_ = a.deleteObjects(overridden)
+	if restored.RestoreSource = nil; len(overridden) > 0 && a.PutDescriptor(&restored) == nil {
+		_ = a.deleteObjects(overridden)
+	}
 }
 
 // parseDescriptor parses the part of a name after the version.

@@ -121,7 +121,9 @@ func TestRestoreRefusesAnArchiveThatHasLostItsKeyHash(t *testing.T) {
 		require.Len(s.t, restored, 1)
 		require.NoError(s.t, target.Store.Delete(restored))
 		_, err := target.OpenArchive()
-		require.ErrorContains(s.t, err, "holds no archive", "no descriptor has the other key hash, so the refusal needs no intact lineage")
+		require.ErrorContains(s.t, err, restored[0]+" for the key hash crc32", "the cluster stays listed")
+		require.False(s.t, slices.ContainsFunc(target.Store.ListNames(), func(name string) bool { return strings.Contains(name, "_slot_") }),
+			"no descriptor has the other key hash, so a lost lineage does no harm")
 
 		// A store that refuses deletions keeps that descriptor.
 		require.NoError(s.t, archive.New(target.Store, target.GetArchiveName(), 1).PutDescriptor(bootstrapped))

@@ -30,7 +30,7 @@
   test: TestRestoreRefusesAnArchiveThatHasLostItsKeyHash
 - name: overridden_descriptor_is_deleted
   file: storage/archive/descriptor.go
-  text: 'a.deleteOverriddenDescriptors(definition.KeyHash)'
+  text: 'a.replaceOverriddenDescriptors(*definition)'
   replacement: ''
   package: testing/incident
   test: TestRestoreRefusesAnArchiveThatHasLostItsKeyHash
