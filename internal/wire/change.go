@@ -50,6 +50,8 @@ type ChangeRequest struct {
 	// IsExpired is set for a ChangeDeletion that has waited since its last attempt, so that a copy with the blocks may have returned.
 	// A leader that first receives it so issues a new ballot, whose primary repeats that attempt. It needs model.ExpiredDeletionVersion.
 	IsExpired bool
+	// HasRepairedBlock is set for a ChangeDeletion of a block that the primary no longer lacks. It expires the request at any step.
+	HasRepairedBlock bool
 }
 
 // IsLaterDeletionStep reports whether r follows earlier. Both are requests of one primary with ChangeDeletion.
@@ -57,5 +59,5 @@ func (r *ChangeRequest) IsLaterDeletionStep(earlier *ChangeRequest) bool {
 	if r.Deletion.Sequence != earlier.Deletion.Sequence {
 		return r.Deletion.Sequence > earlier.Deletion.Sequence
 	}
-	return earlier.Page != nil && (r.Page == nil || r.Page.Index > earlier.Page.Index)
+	return r.HasRepairedBlock && !earlier.HasRepairedBlock || earlier.Page != nil && (r.Page == nil || r.Page.Index > earlier.Page.Index)
 }

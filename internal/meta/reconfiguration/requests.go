@@ -55,6 +55,7 @@ func (e *Executor) HandleChangeRequest(session *liveness.Session, request wire.C
 		if request.Deletion.Sequence == known.Deletion.Sequence {
 			request.IsExpired = known.IsExpired // The commits of the pages may take any time, and a new ballot would repeat them.
 		}
+		request.IsExpired = request.IsExpired || request.HasRepairedBlock
 		known.ChangeRequest = request
 	} else {
 		return

@@ -78,6 +78,15 @@ func (a *Applier) IsRequestExpired() bool {
 	return !a.request.IsRetroactive && definition.HasVersion(model.ExpiredDeletionVersion) && a.env.Now() >= a.requestedAt+definition.Settings.Lease
 }
 
+// HasRepairedRequestedBlock reports whether the requested deletion has expired, and has a block that is no longer lost.
+func (a *Applier) HasRepairedRequestedBlock() bool {
+	if !a.IsRequestExpired() {
+		return false
+	}
+	current := a.listApprovedBlocks()
+	return slices.ContainsFunc(a.request.Blocks, func(block model.LostBlock) bool { return !block.IsIn(current) })
+}
+
 // FindUnstagedPage returns the first page of the requested deletion that the record does not count, or nil.
 func (a *Applier) FindUnstagedPage() *model.KeySetPage {
 	if len(a.pages) > 0 {

@@ -362,6 +362,7 @@ func (r *Replica) AppendChanges(changes []wire.ChangeRequest) []wire.ChangeReque
 		if applier := &r.primary.applier; applier.GetRequestedDeletion() != nil {
 			add(wire.ChangeRequest{
 				Kind: wire.ChangeDeletion, Deletion: applier.GetRequestedDeletion(), Page: applier.FindUnstagedPage(), IsExpired: applier.IsRequestExpired(),
+				HasRepairedBlock: applier.HasRepairedRequestedBlock(),
 			})
 		}
 	case r.assembly != nil && r.assembly.complete && r.grant.Role == model.RoleAssembler:

@@ -49,6 +49,37 @@ func TestCopyFetchesAKeySetOfSeveralPages(t *testing.T) {
 	})
 }
 
+func TestRepairDuringTheCommitsOfPagesEndsTheDeletion(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		writes := s.writeTable(200)
+		for index := 0; index < len(writes); index += 10 {
+			writes[index] = s.putKey(writes[index].Key)
+		}
+		s.writeTable(0)
+		s.Run(observationPeriod)
+		s.dropReplica(s.c)
+		s.damageBlock(s.getManifest().Files[len(s.getManifest().Files)-1], 1)
+		require.Positive(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
+		s.a.GetReplica(0).GetDeletions().PageSize = 8
+		s.Filter = func(from, to sim.Address, message wire.Message) sim.Fate {
+			heartbeat, isHeartbeat := message.(*wire.Heartbeat)
+			if isHeartbeat && slices.ContainsFunc(heartbeat.Changes, func(change wire.ChangeRequest) bool { return change.Page != nil && change.Page.Index > 0 }) {
+				heartbeat.Changes = nil // The deletion stays at its second page.
+			}
+			return sim.Deliver
+		}
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.waitUntil("the first page is stored", func() bool { return s.GetRecord(0).StagedKeySets != nil })
+		s.startNodes(s.c)
+		s.Run(2 * observationPeriod)
+		s.requireValues(writes...)
+		s.Filter = nil
+		s.Run(2 * observationPeriod)
+		require.Empty(s.t, s.GetRecord(0).Deletions)
+		s.requireValues(writes...)
+	})
+}
+
 // A new ballot would start at the first page again, so with slow members the deletion would never end.
 func TestSlowCommitsOfPagesExpireNoDeletion(t *testing.T) {
 	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {

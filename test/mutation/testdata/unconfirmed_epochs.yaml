@@ -184,3 +184,9 @@
   replacement: ''
   package: testing/incident
   test: TestSlowCommitsOfPagesExpireNoDeletion
+- name: repair_expires_a_paged_deletion
+  file: meta/reconfiguration/requests.go
+  text: 'request.IsExpired || request.HasRepairedBlock'
+  replacement: 'request.IsExpired || false'
+  package: testing/incident
+  test: TestRepairDuringTheCommitsOfPagesEndsTheDeletion
