@@ -29,3 +29,18 @@ And for the clock's invariant, the approvals that every proof hears, the reserve
 | Three copies, s | 7.75 (6.68-8.34) | 8.09 (7.26-10.42) |
 
 The ranges overlap. The host withheld most CPU time in the slowest run of 92efc049. The cost of flushing at 262,144 operations was not measured.
+
+## All fixes together
+
+The same power event, and `CLIENTS=go bench/requests.sh NODES RATE 3 -read-share 0.1` after it, alternately in three runs each. Every history passed, and no request of the latency runs failed.
+
+| | 2832b2e1, before the fixes | c75f3643 |
+| --- | --- | --- |
+| Time to writable, s | 2.81 (2.49-3.44) | 2.50 (2.47-3.05) |
+| Three copies, s | 7.30 (7.11-13.16) | 7.95 (7.07-8.05) |
+| 3 nodes, 7,700 operations/s: write p50, ms | 3.10 (2.99-3.41) | 3.03 (2.93-3.42) |
+| Write p99, ms | 8.19 (6.54-9.22) | 6.87 (6.73-8.76) |
+| 24 nodes, 60,000 operations/s: write p50, ms | 12.8 (12.6-14.1) | 12.9 (12.1-13.9) |
+| Write p99, ms | 34.7 (32.6-40.9) | 33.9 (30.2-39.5) |
+
+Every pair of ranges overlaps, so no cost shows. The host withheld most CPU time in the first run of each program.

@@ -25,7 +25,7 @@ The first version allowed one lease for each page of the key sets, including its
 handed off without end. A leader now takes the primary's mark only from the first request that it receives (`TestSlowCommitsOfPagesExpireNoDeletion`).
 
 An independent test of that change started a copy while the pages were committed: the keys were repaired, served, and then deleted. A request now also expires once its primary has repaired one of its blocks,
-which cannot repeat without end (`TestRepairDuringTheCommitsOfPagesEndsTheDeletion`). Both finders' scripts pass on real processes. A repair during the commit of the last entry still comes too late.
+which cannot repeat without end (`TestRepairDuringTheCommitsOfPagesEndsTheDeletion`). Both finders' scripts pass on real processes. A repair during the commit of the last entry still comes too late: with commits of about 2 s, in 2 of 5 runs. A proposed entry cannot be withdrawn.
 
 **The diagnosis.** Cluster version 4 records a deletion without a quorum, and the flush that removes the block waits for one. `diagnose` took the block for an approval without a deletion, and said that a copy could
 save its keys. It now lists only blocks that no deletion has (`TestDiagnosisCallsNoDeletedBlockRepairable`).

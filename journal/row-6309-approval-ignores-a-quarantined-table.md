@@ -17,3 +17,5 @@ A node could report these tables by itself, but its copy would then be listed, r
 **Cost.** A second round trip in such a diagnosis. A listed node follows the primary as a learner until the block is repaired or deleted.
 
 **Limit.** The nodes are listed only while the partition has three members. With fewer, the report names them, and advises an export.
+
+**Open.** An independent test of this fix started the former copies after the diagnosis. Its token stayed valid, and the approval deleted 24 keys that they held. No fix was tried.

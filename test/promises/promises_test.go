@@ -258,7 +258,7 @@ func runScenario(c *cluster, current scenario) {
 		}
 	}
 	c.directory = filepath.Join(c.t.TempDir(), "cluster")
-	c.record = record{Start: time.Now(), PartitionCount: uint64(cmp.Or(current.partitionCount, partitionCount))}
+	c.record = record{Start: time.Now(), PartitionCount: uint64(cmp.Or(current.partitionCount, partitionCount)), UsesCRC32: current.isUpgrade}
 	c.keyCount = max(keyCount, 12*current.partitionCount)
 	settings := current.upFlags
 	if !current.keepsLogs {

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -121,6 +122,8 @@ type loggedWrite struct {
 }
 
 type record struct {
+	// UsesCRC32 is set for a cluster that an earlier release has created.
+	UsesCRC32      bool
 	Start          time.Time
 	PartitionCount uint64
 	Operations     []operation
@@ -155,8 +158,11 @@ func (r *record) getAllOperations() []operation {
 	return operations
 }
 
-// getPartition implements the key hash slot as docs/reference/clients.md defines it, for a key without a hash tag.
+// getPartition implements the key hashes as docs/reference/clients.md defines them, for a key without a hash tag.
 func (r *record) getPartition(key string) uint64 {
+	if r.UsesCRC32 {
+		return uint64(crc32.ChecksumIEEE([]byte(key))) % r.PartitionCount
+	}
 	var checksum uint16
 	for _, character := range []byte(key) {
 		checksum ^= uint16(character) << 8
