@@ -16,7 +16,7 @@ type ClusterVersion uint8
 // leader migrates to MinClusterVersion.
 const (
 	MinClusterVersion ClusterVersion = 3
-	MaxClusterVersion ClusterVersion = 5
+	MaxClusterVersion ClusterVersion = 6
 )
 
 // Each feature that the previous release cannot decode has a gate: a constant that is named for the feature. Code asks
@@ -133,6 +133,9 @@ const (
 	// DonationCandidateVersion permits wire.EntryRequest.ID, and with it the other fields of a salvage's requests and replies.
 	DonationCandidateVersion ClusterVersion = 5
 )
+
+// Gates of cluster version 6. Each feature that the last release cannot decode has one, which is named for the feature.
+const ()
 
 // Gates of released versions, which remain because they decide how stored data is read.
 const (

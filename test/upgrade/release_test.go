@@ -16,7 +16,7 @@ const (
 	thirdRelease  = "56ceeca"
 	lastRelease   = "3dd9de4"
 	// currentVersion is the highest cluster version of this source, as a JSON number.
-	currentVersion = 5.0
+	currentVersion = 6.0
 )
 
 var releases = []string{firstRelease, secondRelease, thirdRelease, lastRelease}

@@ -1,4 +1,4 @@
-// Package releaseformat compares messages and stored structures with those that the last release, 3dd9de4, can decode.
+// Package releaseformat compares messages and stored structures with those that the last release, e2314da2, can decode.
 package releaseformat
 
 import (
@@ -12,7 +12,7 @@ import (
 )
 
 // Version is the highest cluster version of the last release.
-const Version = 4
+const Version = 5
 
 // layoutText is the result of DescribeTypes in the source of the last release. It changes only with a release.
 //

@@ -16,11 +16,17 @@ func TestStoredStructuresKeepTheirReleasedFields(t *testing.T) {
 	require.NoError(t, CheckTypes(
 		reflect.TypeFor[metastate.State](), reflect.TypeFor[metastate.Command](), reflect.TypeFor[model.Identity](),
 		reflect.TypeFor[model.LogHeader](), reflect.TypeFor[model.Manifest](), reflect.TypeFor[archive.LogHeader](),
+		reflect.TypeFor[model.DigestedManifest](), reflect.TypeFor[model.Notice](), reflect.TypeFor[model.Quarantined](), reflect.TypeFor[wire.NodeView](),
 	))
 }
 
 func TestCheckValueFindsUnreleasedContent(t *testing.T) {
-	require.NoError(t, CheckValue(&metastate.Command{Registrations: []wire.Register{{MinLastRunEnd: 1}}, EndedRuns: []metastate.EndedRun{}}))
-	require.ErrorContains(t, CheckValue(&metastate.Command{Registrations: []wire.Register{{IsReadOnly: true}}}), "wire.Register.IsReadOnly")
-	require.ErrorContains(t, CheckValue(&wire.HolderPing{}), "wire.HolderPing")
+	type Nested struct{ Released, Appended int }
+	type Message struct{ Items []Nested }
+	type Unreleased struct{}
+	getLayouts()["releaseformat.Nested"], getLayouts()["releaseformat.Message"] = []string{"Released:int"}, []string{"Items:[]releaseformat.Nested"}
+
+	require.NoError(t, CheckValue(&Message{Items: []Nested{{Released: 1}}}))
+	require.ErrorContains(t, CheckValue(&Message{Items: []Nested{{Appended: 1}}}), "releaseformat.Nested.Appended")
+	require.ErrorContains(t, CheckValue(&Unreleased{}), "releaseformat.Unreleased")
 }
