@@ -62,18 +62,27 @@ type admission struct {
 	peer  *peer
 	class trafficClass
 	size  int64
+	// isAnswered is set once receivedSize bytes have arrived.
+	isAnswered, isRebuild bool
+	receivedSize          int64
 }
 
-// admitRequest reserves window space to request size bytes from a peer, or reports false.
-func (m *Manager) admitRequest(from *peer, urgency Urgency, size int64) (admission, bool) {
-	// The minimum size bounds the number of requests.
-	a := admission{peer: from, class: m.budget.getClass(urgency), size: max(size, vfs.SectorSize)}
-	if m.admittedBytes[a.class]+a.size > nodeWindow || from.admittedBytes[a.class] > 0 && a.size > m.getFreeWindow(from, a.class) {
-		return admission{}, false
+// hasWindow reports whether size more bytes may be requested from a node. The minimum size bounds the number of requests.
+func (m *Manager) hasWindow(from *peer, class trafficClass, size int64) bool {
+	size = max(size, vfs.SectorSize)
+	return m.admittedBytes[class]+size <= nodeWindow && (from.admittedBytes[class] == 0 || size <= m.getFreeWindow(from, class))
+}
+
+// admitRequest reserves window space to request size bytes from a peer.
+func (m *Manager) admitRequest(from *peer, class trafficClass, size int64) admission {
+	a := admission{peer: from, class: class, size: max(size, vfs.SectorSize)}
+	if from.isArchive {
+		a.size = max(size, minRebuildRequestSize)
+	} else {
+		m.admittedBytes[class] += a.size
 	}
-	m.admittedBytes[a.class] += a.size
-	from.admittedBytes[a.class] += a.size
-	return a, true
+	from.admittedBytes[class] += a.size
+	return a
 }
 
 func (m *Manager) getFreeWindow(p *peer, class trafficClass) int64 {

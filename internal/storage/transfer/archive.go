@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -14,48 +13,7 @@ import (
 
 // The archive is the holder model.ArchiveNode. A pull uses it if that is its source, or once no node can supply a block.
 
-// A store answers many times later than a node, and bills each request. So its requests are larger, have a window of their
-// own, and are charged to the budget when they are sent.
-const (
-	archiveProbeInterval = 2 * time.Second
-	// A paced request carries archiveQuantum of the rate.
-	archiveQuantum = 8 * time.Millisecond
-	// One file takes at most maxArchiveFileRequestCount requests of the window, since its writes are serial.
-	maxArchiveWindow, maxArchiveFileRequestCount = 96 << 20, 32
-)
-
-// admitArchiveRequest is admitNodeRequest for the archive.
-func (m *Manager) admitArchiveRequest(p *pull, part *pendingSpan, from *peer, _ time.Duration) (admission, bool) {
-	b := &m.budget
-	a := admission{peer: from, class: b.getClass(p.urgency)}
-	if a.class == pacedClass {
-		part.Count = min(part.Count, max(b.getRequestSize(), b.getBytesIn(archiveQuantum), p.layout.BlockSize)/p.layout.BlockSize)
-	}
-	if from.admittedBytes[a.class] >= from.window || p.inFlightCount >= maxArchiveFileRequestCount {
-		return admission{}, false
-	}
-	a.size = max(part.Count*p.layout.BlockSize, minRebuildRequestSize)
-	from.admittedBytes[a.class] += a.size
-	if m.chargeRate(&b.inbound, a.size); a.class == pacedClass {
-		m.chargeFloor(&b.inbound, a.size)
-		m.noteRequest(&wire.BlockRequest{Priority: p.urgency.getPriority()})
-	}
-	return a, true
-}
-
-// resizeArchiveWindow keeps the requests queued for at most targetLatency. rebuildDelay is the lowest latency so far.
-func (p *peer) resizeArchiveWindow(latency time.Duration, size int64) {
-	if p.rebuildDelay = min(latency, cmp.Or(p.rebuildDelay, latency)); latency > p.rebuildDelay+targetLatency {
-		size /= -2
-	}
-	p.window = min(max(p.window+size, minPeerWindow), maxArchiveWindow)
-}
-
-// reportArchiveLatency reports it as the transit time of a node behind the same queue. A store's latency varies by half
-// without any queue.
-func (b *budget) reportArchiveLatency(from *peer, latency time.Duration) {
-	b.reportTransit(max(latency-from.rebuildDelay*3/2, 0) + max(b.window.roundTrip, time.Microsecond))
-}
+const archiveProbeInterval = 2 * time.Second
 
 // sendToHolder sends request to a node, or answers it from the archive.
 func (m *Manager) sendToHolder(node model.NodeID, request *wire.BlockRequest) {
@@ -114,28 +72,4 @@ func (m *Manager) maybeAddArchive(p *pull, now time.Duration) bool {
 	m.assumeSource(p, model.ArchiveNode)
 	m.RunLater(m.advancePulls)
 	return true
-}
-
-// PaceArchiveEntries charges size bytes of entries to the inbound budget. It calls done once the budget has room for them, if
-// isRebuild is set, and otherwise at once.
-func (m *Manager) PaceArchiveEntries(size int64, isRebuild bool, done func()) {
-	b, now := &m.budget, m.Host.Now()
-	isPaced := isRebuild && size > minRebuildRequestSize
-	// The lead covers the next read of the store, during which the budget would otherwise go unused.
-	if delay := min(b.inbound.rateTime-maxRateLead/2, b.inbound.floorTime) - now; isPaced && (delay > 0 || b.Rate == 0) {
-		m.Host.RunAfter(max(delay, b.Quantum), func() { m.PaceArchiveEntries(size, isRebuild, done) })
-		return
-	}
-	// One charge counts only up to maxRateLead.
-	part := size
-	if isPaced {
-		part = min(size, max(b.getBytesIn(maxRateLead/2), minRebuildRequestSize))
-		m.chargeFloor(&b.inbound, part)
-	}
-	m.chargeRate(&b.inbound, part)
-	if b.inbound.countBlocks(part, isPaced, isRebuild); part < size {
-		m.PaceArchiveEntries(size-part, isRebuild, done)
-	} else {
-		done()
-	}
 }

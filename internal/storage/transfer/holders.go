@@ -104,25 +104,16 @@ func (m *Manager) probeHolders(p *pull, now time.Duration, includeAbsent bool) {
 	}
 }
 
-// delayResolution makes holders whose delays differ only by jitter take turns.
-const delayResolution = 5 * time.Millisecond
-
 // selectHolder returns the best holder that may have span: one with the complete file, and then the one
 // with the most window space. Among equal holders it prefers the one that answers rebuild requests soonest. It
 // returns nil if there is none.
 func (m *Manager) selectHolder(p *pull, span *pendingSpan) *holder {
-	class := m.budget.getClass(p.urgency)
 	var best *holder
 	for _, h := range p.holders {
 		if !h.answered || h.presence == wire.FileAbsent || p.hasAbandoned(h) || slices.Contains(span.triedNodes, h.node) {
 			continue
 		}
-		if best == nil || cmp.Or(
-			cmp.Compare(h.presence, best.presence),
-			cmp.Compare(m.getFreeWindow(h.peer, class), m.getFreeWindow(best.peer, class)),
-			cmp.Compare(m.budget.window.getExpectedDelay(best.peer)/delayResolution, m.budget.window.getExpectedDelay(h.peer)/delayResolution),
-			cmp.Compare(best.peer.lastRebuildRequest, h.peer.lastRebuildRequest),
-		) > 0 {
+		if best == nil || cmp.Or(cmp.Compare(h.presence, best.presence), m.comparePeers(p, h.peer, best.peer)) > 0 {
 			best = h
 		}
 	}

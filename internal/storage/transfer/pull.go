@@ -120,24 +120,6 @@ func (m *Manager) stopPull(p *pull, err error) {
 	m.advancePull(p, m.Host.Now())
 }
 
-// advancePulls offers free window space to the pulls in order of priority. A checkpoint precedes catch-up
-// because it is small and releases log space.
-func (m *Manager) advancePulls() {
-	now := m.Host.Now()
-	for _, urgency := range [...]Urgency{Recovery, Checkpoint, CatchUp, MergedTables, SecondCopy, LongCatchUp, Rebuild} {
-		if m.budget.getClass(urgency) == pacedClass {
-			m.advancePacedPulls(urgency, now)
-			continue
-		}
-		for _, p := range m.pulls {
-			if p.urgency == urgency {
-				m.advancePull(p, now)
-			}
-		}
-	}
-	m.pulls = slices.DeleteFunc(m.pulls, func(p *pull) bool { return p.state == pullFinished })
-}
-
 func (m *Manager) advancePull(p *pull, now time.Duration) {
 	if p.state == pullFinished {
 		return
@@ -146,7 +128,7 @@ func (m *Manager) advancePull(p *pull, now time.Duration) {
 		m.probeHolders(p, now, false)
 	}
 	for index := 0; index < len(p.pending) && !p.pageInFlight; {
-		if m.budget.isStopped(p.urgency) || m.budget.getClass(p.urgency) == pacedClass && !m.hasInboundBudget(now) {
+		if !m.mayRequest(p) {
 			break
 		}
 		if p.urgency.isRebuild() {
@@ -176,28 +158,12 @@ func (m *Manager) advancePull(p *pull, now time.Duration) {
 
 func (p *pull) includesPage(span table.Span) bool { return p.layout.IsPage(span.GetEnd() - 1) }
 
-// admitNodeRequest reserves window space for part, which it reduces to the size of the request, or reports false.
-func (m *Manager) admitNodeRequest(p *pull, part *pendingSpan, from *peer, now time.Duration) (admission, bool) {
-	if m.budget.getClass(p.urgency) == pacedClass {
-		if m.budget.isBacklogged(p, from, now) {
-			return admission{}, false
-		}
-		part.Count = min(part.Count, max(1, m.budget.getRequestSize()/p.layout.BlockSize))
-	}
-	return m.admitRequest(from, p.urgency, part.Count*p.layout.BlockSize)
-}
-
 // sendRequest requests a part of span from h, and removes that part from span. It reports false if no
 // window space is free.
 func (m *Manager) sendRequest(p *pull, span *pendingSpan, h *holder, now time.Duration) bool {
 	part := *span
-	part.Count = min(span.Count, maxRequestSize/p.layout.BlockSize)
-	admit := m.admitNodeRequest
-	if h.peer.isArchive {
-		admit = m.admitArchiveRequest
-	}
-	admission, admitted := admit(p, &part, h.peer, now)
-	if !admitted {
+	part.Count = m.grantRequest(p, h.peer, min(span.Count*p.layout.BlockSize, maxRequestSize)) / p.layout.BlockSize
+	if part.Count == 0 {
 		return false
 	}
 	// Pages are taken from the end, root first. The payload is taken from the start, for sequential I/O.
@@ -209,18 +175,12 @@ func (m *Manager) sendRequest(p *pull, span *pendingSpan, h *holder, now time.Du
 	}
 	span.Count -= part.Count
 	p.inFlightCount++
-	r := &request{span: part, holder: h, admission: admission, sendTime: now, timeout: h.peer.timeout, timeoutCount: h.timeoutCount}
+	r := &request{span: part, holder: h, sendTime: now, timeout: h.peer.timeout, timeoutCount: h.timeoutCount}
 	p.requests = append(p.requests, r)
 	message := &wire.BlockRequest{
 		ID: p.id, Partition: p.partition, File: p.file, First: part.First, Count: part.Count, Urgent: p.urgency == Recovery,
 	}
-	if admission.class == pacedClass && !h.peer.isArchive {
-		message.Priority = p.urgency.getPriority()
-		message.Transit, h.peer.transit = int64(h.peer.transit), 0
-		m.noteRequest(message)
-		m.budget.window.addRequest(r)
-		m.chargeFloor(&m.budget.inbound, admission.size)
-	}
+	m.startRequest(p, r, message)
 	m.sendToHolder(h.node, message)
 	return true
 }
@@ -264,8 +224,7 @@ func (p *pull) requeueSpan(span pendingSpan) {
 }
 
 func (m *Manager) endRequest(p *pull, r *request) {
-	m.releaseAdmission(r.admission)
-	m.budget.window.removeRequest(r)
+	m.finishRequest(r)
 	p.inFlightCount--
 	if p.includesPage(r.span.Span) {
 		p.pageInFlight = false

@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"slices"
-	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/platform/bufferpool"
@@ -52,33 +51,19 @@ func (m *Manager) handleReply(from model.NodeID, reply *wire.BlockReply) {
 		m.advancePulls()
 		return
 	}
-	h.peer.recordLatency(now-r.sendTime, r.admission.size)
-	if r.admission.class == pacedClass && h.peer.isArchive {
-		m.budget.reportArchiveLatency(h.peer, now-r.sendTime)
-	} else if r.admission.class == pacedClass {
-		m.budget.window.removeRequest(r)
-		h.peer.transit = now - r.sendTime - time.Duration(reply.Held)
-		m.budget.reportTransit(h.peer.transit)
-		m.budget.window.recordRoundTrip(h.peer, now-r.sendTime)
-	}
 	var size int64
 	for _, extent := range reply.Extents {
 		size += int64(len(extent.Data))
-	}
-	if !h.peer.isArchive {
-		m.chargeRate(&m.budget.inbound, m.budget.addInboundMargin(size))
 	}
 	if p.urgency.isShipping() {
 		m.stats.BytesShipped += size
 	} else {
 		m.stats.BytesCopied += size
 	}
-	m.budget.writingCount++
+	m.noteReply(p, r, reply, size)
 	outcomes := make([]blockOutcome, reply.Count)
 	m.getTransferPool(p.urgency == Recovery).Submit(func() error { return m.storeExtents(p, reply, outcomes) }, func(err error) {
 		bufferpool.Put(reply.Buffer)
-		m.budget.writingCount--
-		m.budget.inbound.countBlocks(size, r.admission.class == pacedClass, p.urgency.isRebuild())
 		m.endRequest(p, r)
 		if err != nil {
 			m.stopPull(p, err)

@@ -10,14 +10,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-func (m *Manager) handleRequest(from model.NodeID, request *wire.BlockRequest) {
-	if request.Priority > 0 {
-		m.queueRequest(from, request)
-	} else {
-		m.serveRequest(from, request, m.Host.Now())
-	}
-}
-
 func (m *Manager) newReply(request *wire.BlockRequest) *wire.BlockReply {
 	return &wire.BlockReply{
 		ID: request.ID, Digest: request.File.Digest, First: request.First, Count: request.Count,
@@ -52,11 +44,7 @@ func (m *Manager) serveRequest(from model.NodeID, request *wire.BlockRequest, re
 		return
 	}
 	size, isPaced := span.Count*file.BlockSize, request.Priority > 0
-	m.chargeRate(&m.budget.outbound, size)
-	m.budget.outbound.countBlocks(size, isPaced, isPaced && request.Priority <= SecondCopy.getPriority())
-	if reply.Background = isPaced; isPaced {
-		m.chargeFloor(&m.budget.outbound, size)
-	}
+	m.startReply(request, reply, size)
 	readExtents := m.Store.ReadExtents
 	if isPaced {
 		readExtents = m.Store.ReadExtentsInBackground
@@ -76,10 +64,7 @@ func (m *Manager) serveRequest(from model.NodeID, request *wire.BlockRequest, re
 		}
 		// A file that was deleted during the read is not reported as damaged.
 		reply.Presence = min(reply.Presence, m.getReportedPresence(partition, file))
-		if isPaced {
-			reply.Held = int64(m.Host.Now() - receivedAt)
-		}
-		m.Host.SendBulk(from, reply)
+		m.sendReply(from, request, reply, receivedAt)
 		if reply.Presence == wire.FileComplete {
 			m.repairNewBlocks(partition, *file, bad)
 		}
