@@ -92,7 +92,7 @@ func (n *Node) checkCapacity(r *replica.Replica, request *wire.Request, size int
 		return wire.Response{Status: wire.StatusTryAgain, Overloaded: true, Detail: "the node is overloaded: its checkpoints lag"}
 	case isWrite && r.GetRole() == model.RolePrimary && !n.HasSpace():
 		return wire.Response{Status: wire.StatusTryAgain, Detail: "the primary's disk is full"}
-	case isWrite && r.GetRole() == model.RolePrimary && !n.admitsToLog(request.GetTimeout()):
+	case isWrite && r.GetRole() == model.RolePrimary && !n.pipeline.AdmitWrite(request.GetTimeout(), n.driver.Now()):
 		return wire.Response{Status: wire.StatusTryAgain, Detail: wire.OverloadedPartitionDetail}
 	case lacksLease && isWrite && r.GetRole() == model.RolePrimary && n.marks.AwaitsSuspectedHolder():
 		return wire.Response{Status: wire.StatusTryAgain, Detail: "a mark holder does not answer, and no metadata leader can drop it"}

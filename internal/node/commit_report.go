@@ -21,7 +21,7 @@ const (
 )
 
 type commitReporter struct {
-	// queue lists the replicas with markCommitReport.
+	// queue lists the replicas with queuedForCommitReport.
 	queue []*replica.Replica
 	// nextAt is the earliest time of the next report.
 	nextAt     time.Duration
@@ -30,7 +30,7 @@ type commitReporter struct {
 
 func (h replicaHost) ScheduleCommitReport(r *replica.Replica) {
 	if h.identity.current.Definition.TracksCommits() {
-		enqueueReplica(&h.commits.queue, r, markCommitReport)
+		enqueueReplica(&h.commits.queue, r, queuedForCommitReport)
 	}
 }
 
@@ -55,7 +55,7 @@ func (n *Node) flushCommitReport() {
 	}
 	report := &wire.CommitReport{Progress: make([]wire.Progress, 0, len(state.queue))}
 	for _, r := range state.queue {
-		if r.Marks &^= markCommitReport; r.GetRole() == model.RolePrimary {
+		if r.QueueFlags &^= queuedForCommitReport; r.GetRole() == model.RolePrimary {
 			report.Progress = append(report.Progress, r.GetProgress())
 			r.PublishCommitted()
 		}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/commit"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -28,9 +29,7 @@ func (n *Node) applyConfirmation(assignment *wire.Assignment) {
 	}
 	n.env.Confirmed = revision
 	if len(assignment.Records) > 0 || n.env.IsUnconfirmed {
-		awaited := n.log.awaited
-		n.appendRecord(n.newRevisionHeader(), nil)
-		n.log.awaited = awaited // The record shares the group commit of whatever follows it.
+		n.pipeline.Append(n.newRevisionHeader(), nil, commit.SyncLazily)
 	}
 	if n.env.IsUnconfirmed {
 		n.runWhenDurable(func() { n.resumeWrites(revision) })

@@ -40,7 +40,7 @@ func (n *Node) updateDeferral(isMassRecovery bool) {
 	} else if n.IsDeferring() {
 		jitter := time.Duration(n.identity.current.Run % model.RunID(maintenanceDelay))
 		state.endsAt, state.maintenanceAt = 0, cmp.Or(state.maintenanceAt, n.driver.Now()+maintenanceDelay+jitter)
-		n.log.awaited = n.log.appended
+		n.pipeline.SyncAll()
 	}
 }
 

@@ -18,7 +18,7 @@ func startDeferringNode(t *testing.T, role model.Role) (*Node, *steppedDriver) {
 	n.HandleMetaMessage(&wire.Assignment{Run: steppedRun, IsMassRecovery: true, Records: []*model.Record{{
 		Ballot: 4, Seals: []model.Seal{{}}, Copies: []model.Copy{{Role: role, Run: steppedRun}, {Node: 1, Role: model.RolePrimary, Run: 9}},
 	}}})
-	n.requestSync()
+	n.pipeline.Flush(0)
 	return n, driver
 }
 
@@ -31,16 +31,16 @@ func TestMassRecoveryDefersOnlyUnawaitedRecords(t *testing.T) {
 		"end":              func(n *Node) { n.HandleMetaMessage(&wire.Assignment{Run: steppedRun}) },
 		"leader is silent": func(n *Node) { n.tickDeferral(deferralTimeout) },
 	} {
-		n, _ := startDeferringNode(t, model.RoleBackup)
-		require.Positive(t, n.log.appended)
-		require.Zero(t, n.log.requested)
+		n, driver := startDeferringNode(t, model.RoleBackup)
+		require.Positive(t, n.pipeline.GetAppendedLSN())
+		require.Zero(t, driver.requestedLSN)
 		awaitLog(n)
-		n.requestSync()
-		require.Equal(t, n.log.appended, n.log.requested, name)
+		n.pipeline.Flush(0)
+		require.Equal(t, n.pipeline.GetAppendedLSN(), driver.requestedLSN, name)
 	}
 	for _, role := range []model.Role{model.RoleLearner, model.RoleAssembler} {
-		n, _ := startDeferringNode(t, role)
-		require.Equal(t, n.log.appended, n.log.requested, "role %d", role)
+		n, driver := startDeferringNode(t, role)
+		require.Equal(t, n.pipeline.GetAppendedLSN(), driver.requestedLSN, "role %d", role)
 	}
 }
 

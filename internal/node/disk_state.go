@@ -54,7 +54,7 @@ func readIdentityFile(fileSystem vfs.FS) (found diskFindings, err error) {
 
 // matchLogToIdentity corrects a scan that relied on an identity file of another run than the log's. A marker or a mark
 // shows only where its own run ended, and only that run's records can reach it.
-func (f *diskFindings) matchLogToIdentity(scan *wal.Scan, mark Mark) {
+func (f *diskFindings) matchLogToIdentity(scan *wal.Scan, mark HighWaterMark) {
 	if identity := f.getIdentity(); identity != &f.stored {
 		f.expected = expectLog(identity, mark)
 		scan.ReplaceExpectation(f.expected)
@@ -71,7 +71,7 @@ func (f *diskFindings) lacksLoggedRun() bool {
 }
 
 // classifyDisk is the decision table of a start. The first matching row applies.
-func (f *diskFindings) classifyDisk(mark Mark) diskState {
+func (f *diskFindings) classifyDisk(mark HighWaterMark) diskState {
 	switch identity := f.getIdentity(); {
 	case identity.Version == 0 && errors.Is(f.identityErr, fs.ErrNotExist) && (f.log.LastLSN > 0 || f.hasTables):
 		return diskLostIdentity

@@ -14,7 +14,7 @@ func TestIncident57UnknownEntryInTheLogPreventsTheStart(t *testing.T) {
 	entry.Digest = entry.ComputeDigest(0, model.Digest{})
 	driver.node.appendRecord(&model.LogHeader{Entry: &model.EntryHeader{Entry: entry}}, nil)
 	driver.runUntilIdle()
-	require.Equal(t, driver.node.log.appended, driver.node.log.durable)
+	require.Equal(t, driver.node.pipeline.GetAppendedLSN(), driver.node.pipeline.GetDurableLSN())
 	_, err := Start(&queueDriver{}, driver.node.options)
 	require.ErrorContains(t, err, "decree 1 has kind 9")
 }

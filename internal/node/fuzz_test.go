@@ -77,7 +77,7 @@ func newTestOptions() Options {
 	settings.LogSize, settings.CacheSize = 256<<10, 256<<10
 	return Options{
 		PartitionCount: 2, Settings: settings, FS: vfs.NewMemory(),
-		Mark: absentMark{}, NewRun: testRun, Logger: slog.New(slog.DiscardHandler),
+		HighWaterMark: absentMark{}, NewRun: testRun, Logger: slog.New(slog.DiscardHandler),
 	}
 }
 
@@ -202,7 +202,7 @@ func FuzzReplayHeaders(f *testing.F) {
 				previous = span.Last.Decree
 			}
 			require.LessOrEqual(t, evidence.Committed.Decree, previous)
-			for _, record := range r.CaptureEntries(n.log.appended + 1)(r.AppendStateRecords(nil)) {
+			for _, record := range r.CaptureEntries(n.pipeline.GetAppendedLSN() + 1)(r.AppendStateRecords(nil)) {
 				_, partition, err := new(headerDecoder).decode(record.Header)
 				require.NoError(t, err)
 				require.Equal(t, r.GetPartition(), partition)

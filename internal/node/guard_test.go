@@ -31,12 +31,14 @@ type steppedDriver struct {
 	now  time.Duration
 	work []func()
 	sent []wire.Message
+	// requestedLSN is the last record at the time of the last RequestSync.
+	requestedLSN wal.LSN
 }
 
 func (d *steppedDriver) Now() time.Duration            { return d.now }
 func (d *steppedDriver) Go(work, done func())          { d.work = append(d.work, work, done) }
 func (d *steppedDriver) SendMeta(message wire.Message) { d.sent = append(d.sent, message) }
-func (*steppedDriver) RequestSync()                    {}
+func (d *steppedDriver) RequestSync()                  { d.requestedLSN = d.node.pipeline.GetAppendedLSN() }
 func (*steppedDriver) GetWallTime() int64              { return 0 }
 
 func (d *steppedDriver) finishDiskWork() {
@@ -56,7 +58,7 @@ func startSteppedNode(t *testing.T, fileSystem vfs.FS) (*Node, *steppedDriver) {
 	settings.LogSize = 512 << 10
 	var err error
 	driver.node, err = Start(driver, Options{
-		PartitionCount: 1, Settings: settings, FS: fileSystem, Mark: &storedMark{}, NewRun: steppedRun,
+		PartitionCount: 1, Settings: settings, FS: fileSystem, HighWaterMark: &storedMark{}, NewRun: steppedRun,
 		Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
@@ -130,8 +132,8 @@ func TestMarkCoversEveryDurableRecord(t *testing.T) {
 	n, driver := startRegisteredNode(t)
 	n.HandleMetaMessage(&wire.Fence{Run: steppedRun, Items: []wire.FenceItem{{Ballot: 5}}})
 	driver.finishDiskWork()
-	require.Positive(t, n.log.appended)
-	require.Equal(t, &storedMark{steppedRun, n.log.appended}, n.options.Mark)
+	require.Positive(t, n.pipeline.GetAppendedLSN())
+	require.Equal(t, &storedMark{steppedRun, n.pipeline.GetAppendedLSN()}, n.options.HighWaterMark)
 }
 
 func TestTailIsVerifiedOnlyByAMatchingMarkOrMarker(t *testing.T) {
@@ -154,7 +156,7 @@ func TestTailIsVerifiedOnlyByAMatchingMarkOrMarker(t *testing.T) {
 		stored := model.Identity{
 			Version: formatVersion, LastRun: 2, Run: 3, TailEpoch: 1, Stopped: test.stoppedAt != 0, LastLSN: test.stoppedAt,
 		}
-		derived := deriveIdentity(&stored, &model.Identity{}, &Options{Mark: &test.mark}, wal.Replay{LastLSN: lastLSN}, stored.TailEpoch)
+		derived := deriveIdentity(&stored, &model.Identity{}, &Options{HighWaterMark: &test.mark}, wal.Replay{LastLSN: lastLSN}, stored.TailEpoch)
 		require.Equal(t, test.expected, derived.GetTail(stored.TailEpoch), name)
 		require.Equal(t, test.isShort, derived.LastRun == 0, "%s: a new generation", name)
 	}

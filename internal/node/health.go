@@ -50,7 +50,7 @@ func (n *Node) GetTableReads() *table.ReadMonitor { return &n.env.Tables.Store.R
 
 // needsReference reports whether the log may have hung. The leader can tell that from a general slowness only if idle peers time theirs.
 func (n *Node) needsReference() bool {
-	return time.Duration(n.log.stalledTickCount)*TickInterval > n.env.StallTimeout
+	return n.pipeline.GetStallDuration() > n.env.StallTimeout
 }
 
 // probeTables reads from a table, because a peer's read has stalled. Storage that all nodes share may still sync fast, so only such a
@@ -80,15 +80,15 @@ func (n *Node) timeDisk(now time.Duration) {
 		health.report.DiskDelay = now - health.timedAt
 		return
 	}
-	isIdleReference := health.isReferenceDue && health.timedLSN == n.log.appended && !n.IsDeferring() && !n.isDiskUnusable()
+	isIdleReference := health.isReferenceDue && health.timedLSN == n.pipeline.GetAppendedLSN() && !n.IsDeferring() && !n.isDiskUnusable()
 	if (n.isImpaired() || isIdleReference) && n.HasSpace() && n.stopDeadline == 0 {
 		n.appendRecord(&model.LogHeader{Revision: &n.identity.newest}, nil)
 	}
-	if health.timedLSN < n.log.appended && n.log.awaited >= n.log.appended {
-		health.timedLSN, health.timedAt, health.isReferenceDue = n.log.appended, now, false
+	if health.timedLSN < n.pipeline.GetAppendedLSN() && !n.pipeline.EndsWithLazyRecord() {
+		health.timedLSN, health.timedAt, health.isReferenceDue = n.pipeline.GetAppendedLSN(), now, false
 		n.runWhenDurable(func() {
 			// The record's group commit may have started, or even ended, before now.
-			health.timedAt, health.report.DiskDelay = 0, max(n.driver.Now()-now, n.log.commitWait, time.Nanosecond)
+			health.timedAt, health.report.DiskDelay = 0, max(n.driver.Now()-now, n.pipeline.GetLastSyncWait(), time.Nanosecond)
 		})
 	}
 }

@@ -316,7 +316,7 @@ func (n *Node) flushChanges() {
 		n.driver.SendMeta(n.newHeartbeat(n.changeQueue))
 	}
 	for _, r := range n.changeQueue {
-		r.Marks &^= markChanges
+		r.QueueFlags &^= queuedForChanges
 	}
 	n.changeQueue, n.lease.reportDue = n.changeQueue[:0], false
 }

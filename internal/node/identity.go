@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/commit"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
@@ -20,9 +21,9 @@ const (
 	maxEpochCount, maxRunCountPerEpoch = 8, 6
 )
 
-// Mark holds the high-water mark of each run's log, in memory that survives a process crash and not a reboot. A run
+// HighWaterMark holds the high-water mark of each run's log, in memory that survives a process crash and not a reboot. A run
 // stores only its own mark, so no start on another disk, an image or an empty mount point erases or lowers that of another.
-type Mark interface {
+type HighWaterMark interface {
 	// Load returns the mark of run, or 0 if this boot has none. Unless isEnd is set, the run may have gone on elsewhere.
 	Load(run model.RunID) (lsn wal.LSN, isEnd bool)
 	Store(logID uint64, run model.RunID, lsn wal.LSN)
@@ -49,7 +50,7 @@ func checkFormatVersion(identity *model.Identity) error {
 }
 
 // expectLog returns what stored and mark prove about the log.
-func expectLog(stored *model.Identity, mark Mark) wal.Expectation {
+func expectLog(stored *model.Identity, mark HighWaterMark) wal.Expectation {
 	expected := wal.Expectation{
 		ID: stored.LogID, MustExist: stored.Version != 0, MinLastLSN: wal.LSN(stored.LastLSN), IsEndKnown: stored.Stopped,
 	}
@@ -70,7 +71,7 @@ func deriveIdentity(stored, logged *model.Identity, options *Options, replay wal
 		RunCount: stored.RunCount + 1, LoggedRun: logged.Run, LogID: replay.ID,
 		ShortRun: stored.ShortRun, ShortLSN: stored.ShortLSN, ServiceEpoch: stored.ServiceEpoch,
 	}
-	expected := expectLog(stored, options.Mark)
+	expected := expectLog(stored, options.HighWaterMark)
 	isShort := replay.LastLSN < expected.MinLastLSN
 	if isShort || replay.Loss != nil {
 		// The run starts a new generation, so the old one stays free for the files that an operator puts back.
@@ -150,7 +151,7 @@ func (n *Node) logRun() {
 	if !n.HasSpace() {
 		n.writeIdentity(func() {}) // The record may never become durable.
 	}
-	n.log.addWaiter(func() {
+	n.pipeline.RunWhenDurable(commit.SyncLazily, func() {
 		n.identity.current.LoggedRun = logged.Run
 		n.writeIdentityLazily()
 	})
@@ -170,7 +171,7 @@ func (n *Node) startIdentityWrite() {
 	}
 	n.files.identityWaiters, n.identity.writing = nil, true
 	if !n.identity.current.Stopped {
-		n.identity.current.LastLSN = uint64(n.log.durable)
+		n.identity.current.LastLSN = uint64(n.pipeline.GetDurableLSN())
 	}
 	identity, storedDefinition := n.getIdentityToStore(), cmp.Or(n.files.syncedDefinition, n.identity.stored.Definition)
 	identity.Registered = identity.Registered && !n.identity.isUnconfirmed // The next run then sends the confirmation.

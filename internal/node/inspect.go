@@ -16,8 +16,8 @@ import (
 
 // InspectOptions configures Inspect.
 type InspectOptions struct {
-	// OpenMark returns the mark of the node that identity names.
-	OpenMark func(identity model.Identity) (Mark, error)
+	// OpenHighWaterMark returns the mark of the node that identity names.
+	OpenHighWaterMark func(identity model.Identity) (HighWaterMark, error)
 	// VerifyTables reads every block of every replica's checkpoint.
 	VerifyTables bool
 	// Exporter, if not nil, receives the directory's writes, and Inspection.Replicas stays empty.
@@ -68,7 +68,7 @@ func Inspect(fileSystem vfs.FS, options InspectOptions) (*Inspection, error) {
 		return nil, err
 	}
 	n := newNode(offlineDriver{}, Options{FS: fileSystem, Logger: slog.New(slog.DiscardHandler)})
-	if n.options.Mark, err = options.OpenMark(found.stored); err != nil {
+	if n.options.HighWaterMark, err = options.OpenHighWaterMark(found.stored); err != nil {
 		return nil, fmt.Errorf("open the shared memory mark: %w", err)
 	}
 	if _, err := n.loadFiles(&found); err != nil {
@@ -77,14 +77,14 @@ func Inspect(fileSystem vfs.FS, options InspectOptions) (*Inspection, error) {
 	defer n.store.Close()
 	identity := found.getIdentity()
 	if found.identityErr != nil {
-		n.options.Mark, err = options.OpenMark(*identity)
+		n.options.HighWaterMark, err = options.OpenHighWaterMark(*identity)
 	}
 	n.options.ClusterID, n.options.Address.Name = identity.ClusterID, identity.Name
 	if err := cmp.Or(err, checkOwner(&found.stored, &n.options), checkOwner(&found.logged, &n.options)); err != nil {
 		return nil, err
 	}
 	n.finishReplay(&found)
-	inspection, mark := &Inspection{Log: found.log}, n.options.Mark
+	inspection, mark := &Inspection{Log: found.log}, n.options.HighWaterMark
 	if identity.Version == 0 && len(n.replicas) == 0 && (options.Exporter == nil || n.store.GetCompleteBytes() == 0) {
 		return nil, errors.New("the directory has neither a node's identity nor its log")
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/feedsource"
-	"github.com/pinecrest-freight/salvor/internal/node/marks"
 	"github.com/pinecrest-freight/salvor/internal/node/outbox"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
 	"github.com/pinecrest-freight/salvor/internal/node/responder"
@@ -27,7 +26,8 @@ func newNode(driver Driver, options Options) *Node {
 	n := &Node{driver: driver, options: options, byPartition: make(map[model.PartitionID]*replica.Replica)}
 	n.log.Log, n.env = &wal.Log{}, replica.Environment{Host: replicaHost{n}}
 	n.env.Runtime, n.env.Clock, n.env.Identity = replicaHost{n}, replicaHost{n}, &n.identity.current
-	n.marks, n.heldMarks = marks.NewSender(markHost{replicaHost{n}}, TickInterval), marks.NewStore(markHost{replicaHost{n}})
+	n.pipeline = n.newPipeline()
+	n.startMarks()
 	n.outboxes, n.clients.Responder = outbox.NewSet(n.sendReplication), responder.New(driver)
 	n.feed.Source, n.env.OnRelease = feedsource.New(feedHost{driver, n}, &n.env.Node), n.keepReleasedEntries
 	return n
@@ -35,7 +35,7 @@ func newNode(driver Driver, options Options) *Node {
 
 // loadFiles lists the tables and replays the log into the replicas. It completes found, and changes no file.
 func (n *Node) loadFiles(found *diskFindings) (*wal.Scan, error) {
-	found.expected = expectLog(&found.stored, n.options.Mark)
+	found.expected = expectLog(&found.stored, n.options.HighWaterMark)
 	scanOptions := wal.ScanOptions{Expected: found.expected}
 	replayer := logReplayer{node: n, found: found, waitForTables: sync.OnceValue(n.openTables)}
 	if n.options.StartThreadCount > 1 {
@@ -52,7 +52,7 @@ func (n *Node) loadFiles(found *diskFindings) (*wal.Scan, error) {
 	found.log, found.hasTables = scan.Replay, n.store.GetCompleteBytes() > 0
 	n.archive.backlog, n.archive.isBacklogLogged = replayer.backlog.BuildBacklog(), logsBacklog(found.stored.Definition)
 	replayer.restoreFeedRetention()
-	found.matchLogToIdentity(scan, n.options.Mark)
+	found.matchLogToIdentity(scan, n.options.HighWaterMark)
 	return scan, nil
 }
 
@@ -85,9 +85,8 @@ func (n *Node) finishReplay(found *diskFindings) {
 		n.noteReplayedCopy(r)
 	}
 	n.lineage.FinishReplay(n.identity.newest)
-	log := &n.log
-	log.appended, log.requested, log.durable = replay.LastLSN, replay.LastLSN, replay.LastLSN
-	log.damaged, log.identity = replay.DamageFound, found.logged
+	n.pipeline.FinishReplay(replay.LastLSN)
+	n.log.damaged, n.log.identity = replay.DamageFound, found.logged
 	n.identity.stored, n.identity.unidentifiedLoss = *stored, replay.UnidentifiedLoss
 	n.identity.current = deriveIdentity(stored, &found.logged, &n.options, replay, found.highestTailEpoch)
 	n.identity.current.LastRunEnd = uint64(replay.LastLSN)

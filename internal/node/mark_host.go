@@ -5,45 +5,28 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/marks"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
-	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// markHost implements marks.Host.
-type markHost struct{ replicaHost }
-
-func (h markHost) GetIdentity() *model.Identity                 { return &h.identity.current }
-func (h markHost) ScheduleReport()                              { h.lease.reportDue = true }
-func (h markHost) AppendRecord(header *model.LogHeader) wal.LSN { return h.appendRecord(header, nil) }
-func (h markHost) GetPreparedLSN() wal.LSN                      { return h.log.durable }
-func (h markHost) RunWhenDurable(callback func())               { h.runWhenDurable(callback) }
-func (h markHost) ReleaseRecords()                              { h.releaseRecords() }
-
-func (h markHost) FindSharedPartition(member model.Member, hint model.PartitionID) (model.PartitionID, bool) {
-	self := model.Member{Node: h.env.Node, Generation: h.identity.current.Generation}
-	isShared := func(r *replica.Replica) bool {
-		record := r.GetRecord()
-		return record != nil && slices.Contains(record.WriteSet, self) && slices.Contains(record.WriteSet, member)
-	}
-	if r := h.byPartition[hint]; r != nil && isShared(r) {
-		return hint, true
-	}
-	if index := slices.IndexFunc(h.replicas, isShared); index >= 0 {
-		return h.replicas[index].GetPartition(), true
-	}
-	return 0, false
+// startMarks makes remote marks the barrier of the commit pipeline.
+func (n *Node) startMarks() {
+	env := marks.Environment{Host: markHost{n}, Replicas: &n.env, Pipeline: n.pipeline}
+	n.marks, n.heldMarks = marks.NewSender(env, TickInterval), marks.NewStore(env)
+	n.pipeline.SetBarrier(n.marks)
 }
 
-func (h markHost) AppendLastDecrees(decrees []byte, scope model.MarkScope) []byte {
-	replicas := h.log.awaiting
+// markHost implements marks.Host.
+type markHost struct{ *Node }
+
+func (h markHost) ScheduleReport() { h.lease.reportDue = true }
+
+func (h markHost) ListReplicas(scope model.MarkScope) []*replica.Replica {
 	if scope == model.MarkScopeAll {
-		replicas = h.replicas
+		return h.replicas
 	}
-	for _, r := range replicas {
-		decrees = model.AppendMarkedDecree(decrees, r.GetPartition(), r.GetLastDecree())
-	}
-	return decrees
+	return h.releaseQueue
 }
 
 // addKeyToMarks follows the record of an entry that the node has assigned. Without an archive, the loss of every copy is that of every key.

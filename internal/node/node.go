@@ -13,6 +13,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/node/commit"
 	"github.com/pinecrest-freight/salvor/internal/node/lineagelog"
 	"github.com/pinecrest-freight/salvor/internal/node/marks"
 	"github.com/pinecrest-freight/salvor/internal/node/outbox"
@@ -63,7 +64,7 @@ type Options struct {
 	Address        wire.NodeAddress
 	Zone, HostName string
 	FS             vfs.FS
-	Mark           Mark
+	HighWaterMark  HighWaterMark
 	Archive        ArchiveAccess
 	// Traffic, unless nil, gets each answered request.
 	Traffic *traffic.Recorder
@@ -101,10 +102,11 @@ type Node struct {
 	// replicas is sorted by partition.
 	replicas    []*replica.Replica
 	byPartition map[model.PartitionID]*replica.Replica
-	// flushQueue and changeQueue list the replicas with markFlush and markChanges.
-	flushQueue, changeQueue []*replica.Replica
+	// These list the replicas with queuedForFlush, queuedForChanges and queuedForRelease.
+	flushQueue, changeQueue, releaseQueue []*replica.Replica
 
 	log        logState
+	pipeline   *commit.Pipeline
 	identity   identityState
 	lineage    lineagelog.Log
 	lease      leaseState
@@ -134,13 +136,12 @@ type Node struct {
 	exited       bool
 }
 
-// Bits of replica.Replica.Marks.
+// Bits of replica.Replica.QueueFlags.
 const (
-	markFlush = 1 << iota
-	markChanges
-	markAwaitsSync
-	markScrub
-	markCommitReport
+	queuedForFlush = 1 << iota
+	queuedForChanges
+	queuedForRelease
+	queuedForCommitReport
 )
 
 // Close releases the node's files. The driver calls it after Exit, once no work is running.
@@ -239,14 +240,7 @@ func (n *Node) Tick() {
 	now := n.driver.Now()
 	n.sendRegistration()
 	n.tickDeferral(now)
-	if n.log.durable < n.log.awaited {
-		n.log.stalledTickCount++
-	} else {
-		n.env.LastCommitDuration = max(n.env.LastCommitDuration-TickInterval/replica.SyncDecayDivisor, 0)
-	}
-	if n.log.isOutOfSpace {
-		n.driver.RequestSync()
-	}
+	n.tickCommit()
 	if n.isActive() {
 		n.env.TickCount++
 		n.env.MemoryShare = int(n.options.Settings.MemoryTableSize) / max(len(n.replicas), 1)
@@ -287,12 +281,12 @@ func (n *Node) Flush() {
 	n.updateBudgetIfDue()
 	n.env.ScheduleTransactions()
 	for _, r := range n.flushQueue {
-		r.Marks &^= markFlush
+		r.QueueFlags &^= queuedForFlush
 		r.Flush()
 	}
 	n.flushQueue = n.flushQueue[:0]
 	n.flushCommitReport()
-	n.requestSync()
+	n.pipeline.Flush(n.driver.Now())
 	n.clients.Flush()
 	n.flushChanges()
 	n.outboxes.Flush()
@@ -320,16 +314,18 @@ func (h replicaHost) CountCopied(bytes int64) { h.entryBytesCopied += bytes }
 
 func (h replicaHost) SendBulk(to model.NodeID, message wire.Message) { h.driver.SendBulk(to, message) }
 
-func (h replicaHost) ScheduleFlush(r *replica.Replica) { enqueueReplica(&h.flushQueue, r, markFlush) }
-
-func (h replicaHost) ScheduleChanges(r *replica.Replica) {
-	enqueueReplica(&h.changeQueue, r, markChanges)
+func (h replicaHost) ScheduleFlush(r *replica.Replica) {
+	enqueueReplica(&h.flushQueue, r, queuedForFlush)
 }
 
-// enqueueReplica adds r to queue, unless mark shows that it is there.
-func enqueueReplica(queue *[]*replica.Replica, r *replica.Replica, mark uint8) {
-	if r.Marks&mark == 0 {
-		r.Marks |= mark
+func (h replicaHost) ScheduleChanges(r *replica.Replica) {
+	enqueueReplica(&h.changeQueue, r, queuedForChanges)
+}
+
+// enqueueReplica adds r to queue, unless flag shows that it is there.
+func enqueueReplica(queue *[]*replica.Replica, r *replica.Replica, flag uint8) {
+	if r.QueueFlags&flag == 0 {
+		r.QueueFlags |= flag
 		*queue = append(*queue, r)
 	}
 }

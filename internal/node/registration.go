@@ -76,7 +76,7 @@ func (n *Node) beginRegistration() {
 func (n *Node) storeRegistration() {
 	n.identity.phase = phaseStoring
 	// A crash on either side of the write finds the mark of the stored identity's run.
-	n.storeMark(n.identity.current.Run, n.log.durable)
+	n.storeHighWaterMark(n.pipeline.GetDurableLSN())
 	n.writeIdentity(func() {
 		n.identity.phase = phaseRegistering
 		n.sendRegistration()

@@ -119,9 +119,9 @@ func getReserveLevel(freeBytes, requiredBytes, maxKeptBytes int64) uint8 {
 func (n *Node) fitToFreeSpace(unflushedBytes int64) (unflushedLimit int64) {
 	state, settings := &n.reserve, &n.options.Settings
 	// An idle node needs no measurement beyond that of its heartbeats.
-	if state.measuredAt != n.log.appended || state.isInUse || n.budget.freeBytes < state.freeBytes/2 {
+	if state.measuredAt != n.pipeline.GetAppendedLSN() || state.isInUse || n.budget.freeBytes < state.freeBytes/2 {
 		state.freeBytes, _ = n.options.FS.GetFreeBytes() // A disk that fails has no free space.
-		state.measuredAt = n.log.appended
+		state.measuredAt = n.pipeline.GetAppendedLSN()
 	}
 	n.env.FreeBytes = state.freeBytes
 	logSize := int64(settings.LogSize)

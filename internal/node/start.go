@@ -52,7 +52,7 @@ func (n *Node) openLog(found *diskFindings, scan *wal.Scan, protection *protecte
 	if err := cmp.Or(checkOwner(&found.logged, options), n.applyDefinition(found.getIdentity().Definition)); err != nil {
 		return err
 	}
-	state := found.classifyDisk(options.Mark)
+	state := found.classifyDisk(options.HighWaterMark)
 	if found.permitsReadOnlyRun() && !acceptsLoss {
 		n.startReadOnlyRun(found, protection)
 		return nil

@@ -35,7 +35,7 @@ func (n *Node) advanceStop() {
 		n.exitRun(errors.New("the disk is full or stalled, so the node stops without a clean-shutdown marker"))
 		return
 	case state.phase == phaseLeft && n.log.isOutOfSpace && n.getLocalError() != nil:
-		n.storeMarker(n.log.durable) // The later records cannot become durable, so the run has acted on none of them.
+		n.storeMarker(n.pipeline.GetDurableLSN()) // The later records cannot become durable, so the run has acted on none of them.
 		return
 	case n.stopDeadline == 0 || state.phase == phaseLeft || state.writing && !n.identity.isUnconfirmed:
 		return
@@ -64,7 +64,7 @@ func (n *Node) advanceStop() {
 	}
 	n.saveRevision()
 	n.runWhenDurable(func() {
-		lastLSN := n.log.durable
+		lastLSN := n.pipeline.GetDurableLSN()
 		// An unregistered run appends nothing: its record would pass for one that an earlier run has lost.
 		if state.current.Registered && n.HasSpace() {
 			// With a frame after the marker's record, the loss of the last frame and its copy is no loss of data.

@@ -30,7 +30,7 @@ func (n *Node) endUnstoredRun() {
 
 func (n *Node) stopUnstoredRun() {
 	if n.identity.isStored {
-		n.storeMarker(n.log.durable)
+		n.storeMarker(n.pipeline.GetDurableLSN())
 	} else {
 		n.exitRun(nil) // The previous run's marker still holds.
 	}

@@ -40,7 +40,7 @@ type markLayout struct {
 	lastSlot atomic.Uint64
 }
 
-// SharedMark is a node.Mark in a shared memory file.
+// SharedMark is a node.HighWaterMark in a shared memory file.
 type SharedMark struct {
 	layout *markLayout
 	// former holds the marks whose slots in layout later runs have taken. Its last element is for this process.
@@ -52,9 +52,9 @@ type SharedMark struct {
 	foreignRuns []model.RunID
 }
 
-// OpenMark maps the mark in directory, which it locks until Close, for one run. If readOnly is set, it creates
+// OpenHighWaterMark maps the mark in directory, which it locks until Close, for one run. If readOnly is set, it creates
 // nothing, and Store changes no file.
-func OpenMark(directory string, readOnly bool) (*SharedMark, error) {
+func OpenHighWaterMark(directory string, readOnly bool) (*SharedMark, error) {
 	bootID, err := os.ReadFile(bootIDFile)
 	if err != nil {
 		return nil, err
@@ -156,7 +156,7 @@ func (m *SharedMark) findSlot(logID uint64) *markSlot {
 	return nil
 }
 
-// Load implements node.Mark.
+// Load implements node.HighWaterMark.
 func (m *SharedMark) Load(run model.RunID) (lsn wal.LSN, isEnd bool) {
 	if run == 0 || m.layout.boot.Load() != m.boot {
 		return 0, false

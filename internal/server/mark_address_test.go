@@ -16,7 +16,7 @@ func TestMarkCountsOnlyAtTheAddressOfItsRun(t *testing.T) {
 	// Run 1 is of a release that stores no address.
 	addresses := []string{1: "", 2: "original:7000", 3: "clone:7000", 4: "original:7000"}
 	for run := model.RunID(1); int(run) < len(addresses); run++ {
-		mark, err := OpenMark(directory, false)
+		mark, err := OpenHighWaterMark(directory, false)
 		require.NoError(t, err)
 		if addresses[run] != "" {
 			require.NoError(t, mark.bindAddress(directory, run, addresses[run]))

@@ -16,7 +16,7 @@ func TestMarkOfEveryRunOutlastsLaterRuns(t *testing.T) {
 	require.NoError(t, err)
 	defer os.RemoveAll(directory)
 	for run := model.RunID(1); run <= runCount; run++ {
-		mark, err := OpenMark(directory, false)
+		mark, err := OpenHighWaterMark(directory, false)
 		require.NoError(t, err)
 		logID := uint64(run) / 2 % logCount
 		mark.Store(logID, run, 0)
@@ -24,7 +24,7 @@ func TestMarkOfEveryRunOutlastsLaterRuns(t *testing.T) {
 		require.NoError(t, mark.Close())
 	}
 	for _, readOnly := range []bool{true, false} {
-		mark, err := OpenMark(directory, readOnly)
+		mark, err := OpenHighWaterMark(directory, readOnly)
 		require.NoError(t, err)
 		for run := range model.RunID(runCount + 2) {
 			lsn, isFound := mark.Load(run)

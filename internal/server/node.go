@@ -72,7 +72,7 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	if !found {
 		return fmt.Errorf("the cluster file has no node %q", options.Name)
 	}
-	mark, err := OpenMark(options.SharedMemoryDirectory, false)
+	mark, err := OpenHighWaterMark(options.SharedMemoryDirectory, false)
 	if err != nil {
 		return fmt.Errorf("open the shared memory mark: %w", err)
 	}
@@ -116,7 +116,7 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 		}
 	})
 	s.node, err = node.Start(s, node.Options{
-		ClusterID: cluster.ID, PartitionCount: cluster.Partitions, Settings: cluster.Settings, FS: options.FS, Mark: mark,
+		ClusterID: cluster.ID, PartitionCount: cluster.Partitions, Settings: cluster.Settings, FS: options.FS, HighWaterMark: mark,
 		Address: address, NewRun: run, TrustFsync: options.TrustFsync, Logger: options.Logger, Traffic: s.traffic,
 		TableFileCount: budget.TableFileCount, StartThreadCount: runtime.GOMAXPROCS(0), TakeLiveByteCounts: s.endpoint.LiveTraffic.TakeByteCounts,
 		Zone: cluster.Nodes[id].Zone, HostName: cluster.Nodes[id].Host, SharesHost: cluster.CountNodesOnHost(cluster.Nodes[id]) > 1,

@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"storage/engine"},
 	{"kv", "node/snapshots"},
 	{"node/component", "node/admission", "node/outbox", "node/responder", "node/traffic"},
-	{"node/install", "node/lostblocks", "node/receipts"},
+	{"node/commit", "node/install", "node/lostblocks", "node/receipts"},
 	{"node/deletion"},
 	{"node/checkpoint"},
 	{"node/salvage"},

@@ -12,7 +12,7 @@ const pingInterval = model.HolderPingTimeout / 10
 
 // PingHolders is called at each tick, with the send time of the last renewed heartbeat.
 func (s *Sender) PingHolders(renewedAt time.Duration) {
-	now := s.host.Now()
+	now := s.env.Replicas.Now()
 	if now < max(s.nextPingAt, renewedAt+2*pingInterval) {
 		return
 	}
@@ -25,14 +25,14 @@ func (s *Sender) PingHolders(renewedAt time.Duration) {
 }
 
 func (s *Sender) sendPing(holder *holderProgress, now time.Duration) {
-	s.host.SendPing(holder.Member.Node, &wire.HolderPing{Grant: holder.Grant, HolderRun: holder.Run, SentAt: now})
+	s.env.SendPing(holder.Member.Node, &wire.HolderPing{Grant: holder.Grant, HolderRun: holder.Run, SentAt: now})
 }
 
 // EchoPing returns ping to the node from, unless the metadata leader has fenced its grant.
 func (s *Store) EchoPing(from model.NodeID, ping wire.HolderPing) {
 	if held := s.byGrant[ping.Grant]; held == nil || !held.isFenced {
 		ping.IsEcho = true
-		s.host.SendPing(from, &ping)
+		s.env.SendPing(from, &ping)
 	}
 }
 
@@ -46,7 +46,7 @@ func (s *Sender) HandleEcho(echo wire.HolderPing) {
 
 // HasLostHolders reports whether the holders may have fenced the run. renewedAt is as in PingHolders.
 func (s *Sender) HasLostHolders(renewedAt time.Duration) bool {
-	lostCount, now := 0, s.host.Now()
+	lostCount, now := 0, s.env.Replicas.Now()
 	for _, holder := range s.holders {
 		if holder.IsPinged && now >= max(holder.pingedAt, renewedAt)+model.HolderPingTimeout {
 			lostCount++

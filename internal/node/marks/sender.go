@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/replica"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
 
@@ -47,10 +48,10 @@ type holderProgress struct {
 
 // Sender sends a node's marks to its holders, and tracks which records they cover.
 type Sender struct {
-	host         Host
+	env          Environment
 	tickInterval time.Duration
 	holders      []*holderProgress
-	// required lists, in ascending order, the records that need a mark and are not prepared yet.
+	// required lists, in ascending order, the records that need a mark and are not durable yet.
 	required []wal.LSN
 	// unreached lists the suspects that the leader has dropped, and that have echoed no ping since.
 	unreached []*holderProgress
@@ -61,12 +62,12 @@ type Sender struct {
 }
 
 // NewSender returns a Sender without holders, whose Tick is called every tickInterval.
-func NewSender(host Host, tickInterval time.Duration) *Sender {
-	return &Sender{host: host, tickInterval: tickInterval}
+func NewSender(env Environment, tickInterval time.Duration) *Sender {
+	return &Sender{env: env, tickInterval: tickInterval}
 }
 
-// RequireMark notes that a replica awaits the record lsn.
-func (s *Sender) RequireMark(lsn wal.LSN) { s.required = append(s.required, lsn) }
+// AddRecord implements commit.Barrier.
+func (s *Sender) AddRecord(lsn wal.LSN) { s.required = append(s.required, lsn) }
 
 // ApplyHolders makes the awaited holders the recorded ones. It follows the records of the same assignment.
 func (s *Sender) ApplyHolders(recorded []model.MarkHolder) {
@@ -81,7 +82,7 @@ func (s *Sender) ApplyHolders(recorded []model.MarkHolder) {
 		}
 		s.checkSharedWriteSet(holder)
 	}
-	s.host.ReleaseRecords()
+	s.env.Pipeline.ReleaseRecords()
 }
 
 func (s *Sender) findHolder(grant model.GrantID) *holderProgress {
@@ -92,17 +93,34 @@ func (s *Sender) findHolder(grant model.GrantID) *holderProgress {
 }
 
 func (s *Sender) checkSharedWriteSet(holder *holderProgress) {
-	if partition, isFound := s.host.FindSharedPartition(holder.Member, holder.shared); isFound {
+	if partition, isFound := s.findSharedPartition(holder); isFound {
 		holder.shared = partition
 	} else {
 		s.raiseHolderState(holder, holderUnshared)
 	}
 }
 
+// findSharedPartition returns a partition whose write set has the node and holder.
+func (s *Sender) findSharedPartition(holder *holderProgress) (partition model.PartitionID, isFound bool) {
+	self := model.Member{Node: s.env.Replicas.Node, Generation: s.env.Replicas.Identity.Generation}
+	isShared := func(r *replica.Replica) bool {
+		record := r.GetRecord()
+		return record != nil && slices.Contains(record.WriteSet, self) && slices.Contains(record.WriteSet, holder.Member)
+	}
+	if r := s.env.GetReplica(holder.shared); r != nil && isShared(r) {
+		return holder.shared, true
+	}
+	replicas := s.env.ListReplicas(model.MarkScopeAll)
+	if index := slices.IndexFunc(replicas, isShared); index >= 0 {
+		return replicas[index].GetPartition(), true
+	}
+	return 0, false
+}
+
 func (s *Sender) raiseHolderState(holder *holderProgress, state holderState) {
 	if state > holder.state {
 		holder.state = state
-		s.host.ScheduleReport()
+		s.env.ScheduleReport()
 	}
 }
 
@@ -110,19 +128,19 @@ func (s *Sender) raiseHolderState(holder *holderProgress, state holderState) {
 // torn write look like a lie.
 func (s *Sender) HandleSynced() {
 	s.syncWaits.endSync()
-	preparedCount, _ := slices.BinarySearch(s.required, s.host.GetPreparedLSN()+1)
-	if preparedCount == 0 {
+	durableCount, _ := slices.BinarySearch(s.required, s.env.Pipeline.GetDurableLSN()+1)
+	if durableCount == 0 {
 		return
 	}
-	s.required = slices.Delete(s.required, 0, preparedCount)
+	s.required = slices.Delete(s.required, 0, durableCount)
 	for _, holder := range s.holders {
 		s.sendMark(holder)
 	}
 }
 
 func (s *Sender) sendMark(holder *holderProgress) {
-	holder.sent = s.host.GetPreparedLSN()
-	exchange := &s.host.GetOutbox(holder.Member.Node, 0).Marks
+	holder.sent = s.env.Pipeline.GetDurableLSN()
+	exchange := &s.env.Replicas.GetOutbox(holder.Member.Node, 0).Marks
 	s.fillContent(holder, exchange)
 	exchange.Mark, exchange.HolderRun = model.RemoteMark{Grant: holder.Grant, LSN: uint64(holder.sent)}, holder.Run
 }
@@ -131,13 +149,13 @@ func (s *Sender) sendMark(holder *holderProgress) {
 func (s *Sender) HandleStored(stored model.RemoteMark) {
 	if holder := s.findHolder(stored.Grant); holder != nil && wal.LSN(stored.LSN) > holder.confirmed {
 		holder.confirmed, holder.owedTickCount = wal.LSN(stored.LSN), 0
-		s.host.ReleaseRecords()
+		s.env.Pipeline.ReleaseRecords()
 	}
 }
 
-// GetMarkedLSN returns the last record that is prepared, and that every holder's mark covers.
-func (s *Sender) GetMarkedLSN() wal.LSN {
-	marked := s.host.GetPreparedLSN()
+// GetReleaseLimit returns the last record that is durable, and that every holder's mark covers.
+func (s *Sender) GetReleaseLimit() wal.LSN {
+	marked := s.env.Pipeline.GetDurableLSN()
 	for _, holder := range s.holders {
 		if holder.state == holderUnshared {
 			return 0
@@ -154,7 +172,7 @@ func (s *Sender) Tick(syncWait, lease, stallTimeout time.Duration) {
 	s.pingUnreached()
 	timeout := s.getHolderTimeout(lease, stallTimeout)
 	for _, holder := range s.holders {
-		if holder.confirmed >= min(holder.sent, s.host.GetPreparedLSN()) {
+		if holder.confirmed >= min(holder.sent, s.env.Pipeline.GetDurableLSN()) {
 			continue
 		}
 		if holder.owedTickCount++; holder.owedTickCount > 1 {
@@ -176,9 +194,9 @@ func (s *Sender) getHolderTimeout(lease, stallTimeout time.Duration) time.Durati
 		}
 	}
 	if lateCount > max(1, len(s.holders)/2) {
-		s.overloadedUntil = s.host.Now() + stallTimeout
+		s.overloadedUntil = s.env.Replicas.Now() + stallTimeout
 	}
-	if s.host.Now() < s.overloadedUntil {
+	if s.env.Replicas.Now() < s.overloadedUntil {
 		timeout = max(timeout, stallTimeout)
 	}
 	return timeout + holderSyncCount*s.syncWaits.getExpectedWait()
@@ -195,7 +213,7 @@ func (s *Sender) AwaitsSuspectedHolder() bool {
 func (s *Sender) HandlePeerFailure(peer model.NodeID) {
 	for _, holder := range s.holders {
 		if holder.Member.Node == peer {
-			s.host.RunAfter(holderFailureDelay, func() { s.raiseHolderState(holder, holderSuspected) })
+			s.env.Replicas.RunAfter(holderFailureDelay, func() { s.raiseHolderState(holder, holderSuspected) })
 		}
 	}
 }

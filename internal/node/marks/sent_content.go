@@ -48,14 +48,17 @@ func (s *Sender) AddKeys(partition model.PartitionID, entry *model.Entry) {
 func (s *Sender) fillContent(holder *holderProgress, exchange *wire.MarkExchange) {
 	content := &holder.content
 	newest := &content.newest
-	if !s.host.GetDefinition().HasVersion(model.MarkContentVersion) {
+	if !s.env.Replicas.Identity.Definition.HasVersion(model.MarkContentVersion) {
 		content.bareLSN, exchange.Content = holder.sent, model.MarkContent{}
 		return
 	}
 	if newest.Scope = model.MarkScopeUnreleased; holder.confirmed <= content.bareLSN {
 		newest.Scope = model.MarkScopeAll
 	}
-	newest.Decrees = s.host.AppendLastDecrees(newest.Decrees[:0], newest.Scope)
+	newest.Decrees = newest.Decrees[:0]
+	for _, r := range s.env.ListReplicas(newest.Scope) {
+		newest.Decrees = model.AppendMarkedDecree(newest.Decrees, r.GetPartition(), r.GetLastDecree())
+	}
 	if holder.sent > content.keysLSN { // A repeated mark has the same keys, since the holder stores only one of the two.
 		if exchange.Mark.Grant != holder.Grant { // Otherwise this mark replaces one that has not left.
 			newest.Keys = newest.Keys[:0]

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/node/commit"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -26,7 +27,7 @@ type heldMark struct {
 
 // Store holds the marks of other nodes. A run forgets none, because a late message could replace it with a lower one.
 type Store struct {
-	host    Host
+	env     Environment
 	byGrant map[model.GrantID]*heldMark
 	// answers accompanies the next heartbeat.
 	answers []model.RemoteMark
@@ -37,8 +38,8 @@ type Store struct {
 }
 
 // NewStore returns an empty Store.
-func NewStore(host Host) *Store {
-	return &Store{host: host, byGrant: make(map[model.GrantID]*heldMark)}
+func NewStore(env Environment) *Store {
+	return &Store{env: env, byGrant: make(map[model.GrantID]*heldMark)}
 }
 
 func (s *Store) getOrCreateMark(grant model.GrantID) *heldMark {
@@ -50,21 +51,21 @@ func (s *Store) getOrCreateMark(grant model.GrantID) *heldMark {
 	return held
 }
 
-// HoldMark appends mark to the log, and confirms it to the node from once that record is prepared.
+// HoldMark appends mark to the log, and confirms it to the node from once that record is durable.
 func (s *Store) HoldMark(from model.NodeID, mark model.RemoteMark, content *model.MarkContent) {
 	held := s.getOrCreateMark(mark.Grant)
 	if held.isFenced {
 		return
 	}
-	if !s.host.HasSpace() {
-		s.host.ScheduleReport() // The sender's writes wait until the metadata leader learns of the full disk.
+	if !s.env.Replicas.HasSpace() {
+		s.env.ScheduleReport() // The sender's writes wait until the metadata leader learns of the full disk.
 		return
 	}
 	if mark.LSN > held.Mark.LSN {
-		s.appended = model.HeldMark{Mark: mark, TailEpoch: s.host.GetIdentity().TailEpoch, Content: *content}
-		s.ReplayMark(s.host.AppendRecord(&model.LogHeader{Mark: &s.appended}), &s.appended)
+		s.appended = model.HeldMark{Mark: mark, TailEpoch: s.env.Replicas.Identity.TailEpoch, Content: *content}
+		s.ReplayMark(s.env.Pipeline.Append(&model.LogHeader{Mark: &s.appended}, nil, commit.SyncNow), &s.appended)
 	}
-	s.host.RunWhenDurable(func() { s.host.GetOutbox(from, 0).Marks.Stored = mark })
+	s.env.Pipeline.RunWhenDurable(commit.SyncNow, func() { s.env.Replicas.GetOutbox(from, 0).Marks.Stored = mark })
 }
 
 // ApplyAssignment answers the queries of assignment, and adopts its list of recorded grants.
@@ -76,7 +77,7 @@ func (s *Store) ApplyAssignment(assignment *wire.MarkAssignment) {
 	for _, grant := range assignment.Queries {
 		held := s.getOrCreateMark(grant)
 		held.isFenced, s.answers = true, append(s.answers, s.getUsableMark(held))
-		s.host.ScheduleReport()
+		s.env.ScheduleReport()
 	}
 }
 
@@ -88,7 +89,7 @@ func (s *Store) TakeAnswers() (answers []model.RemoteMark) {
 
 func (s *Store) getUsableMark(held *heldMark) model.RemoteMark {
 	answer := held.Mark
-	if s.host.GetIdentity().GetTail(held.TailEpoch) == model.TailUnbounded {
+	if s.env.Replicas.Identity.GetTail(held.TailEpoch) == model.TailUnbounded {
 		answer.LSN = 0 // A higher mark may be among the lost records.
 	}
 	return answer

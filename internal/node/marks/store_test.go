@@ -11,7 +11,7 @@ import (
 )
 
 func TestHolderKeepsARecordedMarkBehindAnyNumberOfNewerOnes(t *testing.T) {
-	store := NewStore(nil)
+	store := NewStore(Environment{})
 	for grant := range model.GrantID(2 * maxKeptMarkCount) {
 		store.ReplayMark(wal.LSN(grant+1), &model.HeldMark{Mark: model.RemoteMark{Grant: grant + 1, LSN: 5}})
 	}

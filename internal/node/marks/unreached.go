@@ -23,13 +23,13 @@ func (s *Sender) updateUnreached(recorded []model.MarkHolder) {
 
 // pingUnreached forgets the nodes that share no write set with this one, since those get no grant anyway.
 func (s *Sender) pingUnreached() {
-	now := s.host.Now()
+	now := s.env.Replicas.Now()
 	if len(s.unreached) == 0 || now < s.nextUnreachedPingAt {
 		return
 	}
 	s.nextUnreachedPingAt = now + pingInterval
 	s.unreached = slices.DeleteFunc(s.unreached, func(holder *holderProgress) bool {
-		_, isShared := s.host.FindSharedPartition(holder.Member, holder.shared)
+		_, isShared := s.findSharedPartition(holder)
 		return !isShared
 	})
 	for _, holder := range s.unreached {

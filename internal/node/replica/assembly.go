@@ -132,7 +132,7 @@ func (r *Replica) maybeFinishAssembly() {
 		assembly.verifiedLSN = r.stateLSN
 	}
 	// A lone reader needs no verified tail, and a member prepares no entry ahead of that state.
-	if r.prepared < assembly.target.Decree || r.durableLSN < assembly.verifiedLSN && !r.env.IsLogOutOfSpace() {
+	if r.prepared < assembly.target.Decree || r.releasedLSN < assembly.verifiedLSN && !r.env.IsLogOutOfSpace() {
 		return
 	}
 	assembly.complete = true

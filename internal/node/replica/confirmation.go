@@ -12,7 +12,7 @@ func (e *Environment) isConfirmed(record *model.Record) bool {
 
 // hasUnstoredApproval reports whether no disk may show the approval under which a lone reader would serve. A proven rebuild would omit it.
 func (r *Replica) hasUnstoredApproval() bool {
-	return r.primary == nil && r.record.LastSeal().Approved && !r.env.isConfirmed(r.record) && r.env.IsLogOutOfSpace() && r.durableLSN < r.stateLSN
+	return r.primary == nil && r.record.LastSeal().Approved && !r.env.isConfirmed(r.record) && r.env.IsLogOutOfSpace() && r.releasedLSN < r.stateLSN
 }
 
 // HandleConfirmed continues the writes that have waited while Environment.IsUnconfirmed was set.

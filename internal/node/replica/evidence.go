@@ -13,7 +13,7 @@ const maxEvidenceKeys = 1000
 
 // IsEvidenceDurable reports whether the log has prepared the replica's state and entries.
 func (r *Replica) IsEvidenceDurable() bool {
-	return r.stateLSN <= r.durableLSN && r.prepared >= r.log.getLast().Decree
+	return r.stateLSN <= r.releasedLSN && r.prepared >= r.log.getLast().Decree
 }
 
 // HasEntriesInFlight reports whether GetEvidence omits the replica's last entry.
@@ -21,7 +21,7 @@ func (r *Replica) HasEntriesInFlight() bool { return r.isInFlight(len(r.log.entr
 
 // isInFlight reports whether the last of the log's first count entries has yet to be prepared.
 func (r *Replica) isInFlight(count int) bool {
-	return count > 0 && r.log.slots[count-1].lsn > r.durableLSN && r.log.entries[count-1].Decree > r.prepared
+	return count > 0 && r.log.slots[count-1].lsn > r.releasedLSN && r.log.entries[count-1].Decree > r.prepared
 }
 
 // GetEvidence describes what the replica holds durably.

@@ -122,7 +122,7 @@ func newTestReplica(t testing.TB, entries ...model.Entry) testReplica {
 
 // syncLog makes every record durable, and sends the messages that are due.
 func (r testReplica) syncLog() {
-	r.HandleDurable(r.host.lastLSN)
+	r.HandleReleased(r.host.lastLSN)
 	r.Flush()
 }
 

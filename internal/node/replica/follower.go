@@ -61,7 +61,7 @@ func (r *Replica) scheduleAck() {
 
 func (r *Replica) sendAck() {
 	follower := r.follower
-	if !follower.pending || r.durableLSN < follower.grantLSN {
+	if !follower.pending || r.releasedLSN < follower.grantLSN {
 		return
 	}
 	if follower.isAckDelayed {

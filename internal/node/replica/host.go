@@ -17,7 +17,7 @@ import (
 
 // Host is the node that holds a replica. No method blocks or calls back into the replica.
 type Host interface {
-	// Append adds a record to the shared log, and calls replica.HandleDurable once it is prepared.
+	// Append adds a record to the shared log, and calls replica.HandleReleased once it may be acknowledged.
 	Append(replica *Replica, header *model.LogHeader, payload []byte) wal.LSN
 	// RunAfter runs callback on the event loop after delay.
 	RunAfter(delay time.Duration, callback func())

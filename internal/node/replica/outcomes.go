@@ -68,7 +68,7 @@ func (r *Replica) isAbsenceFinal(retry *model.Retry) bool {
 
 // updateDurableBallot counts the members that have synced the primary's record. A follower sends no Ack before that.
 func (r *Replica) updateDurableBallot() {
-	if r.outcomes.durableBallot != r.grantBallot && r.durableLSN >= r.outcomes.grantLSN &&
+	if r.outcomes.durableBallot != r.grantBallot && r.releasedLSN >= r.outcomes.grantLSN &&
 		slices.ContainsFunc(r.primary.followers, func(follower *progress) bool { return follower.hasAcknowledged }) {
 		r.outcomes.durableBallot = r.grantBallot
 	}
@@ -76,7 +76,7 @@ func (r *Replica) updateDurableBallot() {
 
 // syncGrant starts the group commit of the role's record, which a mass recovery defers.
 func (r *Replica) syncGrant() {
-	if !r.outcomes.isSyncRequested && r.durableLSN < r.outcomes.grantLSN {
+	if !r.outcomes.isSyncRequested && r.releasedLSN < r.outcomes.grantLSN {
 		r.outcomes.isSyncRequested = true
 		r.saveState()
 	}

@@ -18,8 +18,8 @@ import (
 
 // Replica is one node's copy of one partition.
 type Replica struct {
-	// Marks belongs to the Host, to queue the replica at most once for each purpose.
-	Marks uint8
+	// QueueFlags belongs to the Host, to queue the replica at most once for each purpose.
+	QueueFlags uint8
 
 	env       *Environment
 	partition model.PartitionID
@@ -42,7 +42,7 @@ type Replica struct {
 
 	// lastLSN, stateLSN and recordLSN locate the newest log record of any kind, of the state and of the
 	// record. manifestLSN locates the state that changed the manifest, until that is durable.
-	lastLSN, stateLSN, recordLSN, manifestLSN, durableLSN wal.LSN
+	lastLSN, stateLSN, recordLSN, manifestLSN, releasedLSN wal.LSN
 
 	// grant is the role that the replica holds now, under grantBallot. At most one of primary, follower and
 	// assembly is set, as the role requires.
@@ -288,10 +288,10 @@ func (r *Replica) advanceCommitted(decree model.Decree) {
 	}
 }
 
-// HandleDurable reports that the log is prepared through lsn. It returns whether the replica has later
+// HandleReleased reports that the records through lsn are durable and may be acknowledged. It returns whether the replica has later
 // records.
-func (r *Replica) HandleDurable(lsn wal.LSN) bool {
-	r.durableLSN = lsn
+func (r *Replica) HandleReleased(lsn wal.LSN) bool {
+	r.releasedLSN = lsn
 	if r.manifestLSN != 0 && r.manifestLSN <= lsn {
 		r.manifestLSN = 0
 		r.prepared = max(r.prepared, r.log.getBase())

@@ -28,7 +28,7 @@ func TestPrimaryCommitsOnlyItsDurableEntries(t *testing.T) {
 	r := newPrimary(t)
 	r.startRequest(wire.OperationSet)
 	r.receiveAck(1, 1)
-	r.HandleDurable(r.host.lastLSN - 1)
+	r.HandleReleased(r.host.lastLSN - 1)
 	require.Empty(t, r.host.responses)
 	r.syncLog()
 	require.Equal(t, []wire.Response{{Ballot: testBallot, Decree: 1}}, r.host.responses)
@@ -37,7 +37,7 @@ func TestPrimaryCommitsOnlyItsDurableEntries(t *testing.T) {
 func TestBackupAcknowledgesOnlyItsDurableEntries(t *testing.T) {
 	r := newBackup(t)
 	r.HandlePrepare(1, testRun, &wire.Prepare{Ballot: testBallot, Entries: newHistory(testBallot, testBallot)})
-	r.HandleDurable(r.host.lastLSN - 1)
+	r.HandleReleased(r.host.lastLSN - 1)
 	r.Flush()
 	require.Equal(t, []model.Decree{1, 2}, []model.Decree{r.host.outbox.Acks[0].Prepared, r.host.outbox.Acks[0].Received})
 }

@@ -218,7 +218,7 @@ func (r *Replica) replayEntry(entry model.Entry, record wal.Record) {
 // FinishReplay derives the replica's state once every stored record has been replayed.
 func (r *Replica) FinishReplay(lastLSN wal.LSN) {
 	r.log.recomputeSizes()
-	r.durableLSN = lastLSN
+	r.releasedLSN = lastLSN
 	r.committed = max(min(r.committed, r.log.getLast().Decree), r.log.getBase())
 	r.prepared = r.log.getIntactEnd()
 	r.installer.TrackInstalls(r.log.entries)

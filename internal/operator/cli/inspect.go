@@ -93,9 +93,9 @@ func inspectDirectory(path, markDirectory string, options node.InspectOptions) (
 		return nil, err
 	}
 	defer lock.Close()
-	options.OpenMark = func(identity model.Identity) (node.Mark, error) {
+	options.OpenHighWaterMark = func(identity model.Identity) (node.HighWaterMark, error) {
 		defaultDirectory := filepath.Join(config.GetSharedMemoryDirectory(identity.ClusterID), identity.Name)
-		return server.OpenMark(cmp.Or(markDirectory, defaultDirectory), true)
+		return server.OpenHighWaterMark(cmp.Or(markDirectory, defaultDirectory), true)
 	}
 	return node.Inspect(fileSystem, options)
 }

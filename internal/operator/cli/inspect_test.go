@@ -109,7 +109,7 @@ func TestInspectVerifiesATailByTheSharedMemoryMark(t *testing.T) {
 	marks, err := os.MkdirTemp("/dev/shm", "salvor-test-")
 	require.NoError(t, err)
 	defer os.RemoveAll(marks)
-	mark, err := server.OpenMark(marks, false)
+	mark, err := server.OpenHighWaterMark(marks, false)
 	require.NoError(t, err)
 	defer mark.Close()
 	inspection, err := cluster.Nodes[1].Inspect()
@@ -208,6 +208,6 @@ func TestInspectNamesNodesFromTheDisksAndNotFromTheClusterFile(t *testing.T) {
 }
 
 func TestIncident40MarkOutsideTmpfsIsRefused(t *testing.T) {
-	_, err := server.OpenMark("/proc/absent/mark", false)
+	_, err := server.OpenHighWaterMark("/proc/absent/mark", false)
 	require.ErrorContains(t, err, "absent/mark is not on tmpfs")
 }

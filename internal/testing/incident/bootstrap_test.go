@@ -93,7 +93,7 @@ func TestIncident61NodeWithAnyDataRefusesABootstrap(t *testing.T) {
 }
 
 // absentMark is the shared memory of a machine that has rebooted.
-type absentMark struct{ node.Mark }
+type absentMark struct{ node.HighWaterMark }
 
 func (absentMark) Load(model.RunID) (wal.LSN, bool) { return 0, false }
 
@@ -101,7 +101,7 @@ func (absentMark) Load(model.RunID) (wal.LSN, bool) { return 0, false }
 func exportValues(target *sim.Node) (map[string]string, error) {
 	values := map[string]string{}
 	_, err := node.Inspect(target.Disk.FS(), node.InspectOptions{
-		OpenMark: func(model.Identity) (node.Mark, error) { return absentMark{}, nil },
+		OpenHighWaterMark: func(model.Identity) (node.HighWaterMark, error) { return absentMark{}, nil },
 		Exporter: &node.Exporter{Visit: func(page *node.ExportPage) error {
 			for _, entry := range page.Entries {
 				values[string(entry.Key)] = string(entry.Value)

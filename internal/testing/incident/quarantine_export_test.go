@@ -95,8 +95,8 @@ func TestQuarantineOfASlowDiskIsPolledUntilItIsRead(t *testing.T) {
 // exportDisk returns the error of an offline export of stopped.
 func (s *scenario) exportDisk(stopped *sim.Node) error {
 	_, err := node.Inspect(stopped.Disk.FS(), node.InspectOptions{
-		OpenMark: func(model.Identity) (node.Mark, error) { return server.OpenMark(s.t.TempDir(), true) },
-		Exporter: &node.Exporter{Visit: func(*node.ExportPage) error { return nil }},
+		OpenHighWaterMark: func(model.Identity) (node.HighWaterMark, error) { return server.OpenHighWaterMark(s.t.TempDir(), true) },
+		Exporter:          &node.Exporter{Visit: func(*node.ExportPage) error { return nil }},
 	})
 	return err
 }

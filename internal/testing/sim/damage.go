@@ -10,7 +10,7 @@ import (
 // Inspect reads the disk of a stopped node, as `salvor inspect --verify-tables` does.
 func (n *Node) Inspect() (*node.Inspection, error) {
 	return node.Inspect(n.Disk.FS(), node.InspectOptions{
-		OpenMark: func(model.Identity) (node.Mark, error) { return &n.mark, nil }, VerifyTables: true,
+		OpenHighWaterMark: func(model.Identity) (node.HighWaterMark, error) { return &n.mark, nil }, VerifyTables: true,
 	})
 }
 

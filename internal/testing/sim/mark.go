@@ -7,7 +7,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
 
-// memoryMark is a node.Mark in a simulated machine's memory. The zero value is empty.
+// memoryMark is a node.HighWaterMark in a simulated machine's memory. The zero value is empty.
 type memoryMark struct{ values map[model.RunID]wal.LSN }
 
 func (m *memoryMark) Load(run model.RunID) (wal.LSN, bool) {

@@ -97,7 +97,7 @@ func (n *Node) Start() {
 	run.peerRuns, run.confirmedCommits = make(map[model.NodeID]model.RunID), make(map[model.PartitionID]model.Decree)
 	self := c.Config.Nodes[n.ID]
 	run.node, n.ExitErr = node.Start(run, node.Options{
-		ClusterID: c.Config.ID, PartitionCount: c.Config.Partitions, Settings: c.Config.Settings, FS: n.Disk.FS(), Mark: &n.mark,
+		ClusterID: c.Config.ID, PartitionCount: c.Config.Partitions, Settings: c.Config.Settings, FS: n.Disk.FS(), HighWaterMark: &n.mark,
 		Address: wire.NodeAddress{Node: n.ID, Name: self.Name, Rack: self.Rack}, NewRun: run.id, TrustFsync: n.TrustFsync,
 		Zone: self.Zone, HostName: self.Host, TableBlockSize: tableBlockSize, Logger: c.logger, Archive: run.newArchiveAccess(),
 		TableStepSize:      int64(c.Config.Settings.MemoryTableSize) / 24, // The ratio of the product's defaults.

@@ -114,7 +114,7 @@
   test: TestOlderLogIsRefusedAfterAReadOnlyRun
 - name: denied_log_keeps_the_marker
   file: node/stop.go
-  text: 'n.storeMarker(n.log.durable)'
+  text: 'n.storeMarker(n.pipeline.GetDurableLSN())'
   replacement: ''
   package: testing/incident
   test: TestNodeWithADeniedLogStopsAtOnceWithItsMarker

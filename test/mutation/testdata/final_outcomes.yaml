@@ -30,7 +30,7 @@
   test: TestNewPrimaryFailsNoRetriedConditionBeforeTwoDisksHaveTheSeal
 - name: seal_is_synced_by_primary
   file: node/replica/outcomes.go
-  text: ' && r.durableLSN >= r.outcomes.grantLSN'
+  text: ' && r.releasedLSN >= r.outcomes.grantLSN'
   replacement: ''
   package: testing/incident
   test: TestNewPrimaryFailsNoRetriedConditionBeforeTwoDisksHaveTheSeal

@@ -6,8 +6,8 @@
   test: TestNewHolderKnowsTheLastDecreeOfAnIdlePartition
 - name: mark_names_unreleased_replicas
   file: node/mark_host.go
-  text: 'replicas := h.log.awaiting'
-  replacement: 'replicas := h.log.awaiting[:0]'
+  text: 'return h.releaseQueue'
+  replacement: 'return h.releaseQueue[:0]'
   package: testing/incident
   test: TestRunningHolderEndsTheRangeAtTheLastWrite
 - name: side_file_keeps_marked_decrees

@@ -129,13 +129,13 @@
   simulation: missed
 - name: tail_mark_before_identity
   file: node/registration.go
-  text: 'n.storeMark(n.identity.current.Run, n.log.durable)'
+  text: 'n.storeHighWaterMark(n.pipeline.GetDurableLSN())'
   replacement: ''
   package: testing/incident
   test: TestProcessCrashAtAnyStepOfStartKeepsTailVerified
 - name: tail_mark_before_ack
-  file: node/log.go
-  text: 'n.storeMark(n.identity.current.Run, prepared)'
+  file: node/commit.go
+  text: 'n.storeHighWaterMark(durable)'
   replacement: ''
   package: node
   test: TestMarkCoversEveryDurableRecord

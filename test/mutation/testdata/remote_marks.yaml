@@ -6,14 +6,14 @@
   test: TestHolderConfirmsOnlyADurableMark
 - name: remote_mark_follows_the_sync
   file: node/marks/sender.go
-  text: 'holder.sent = s.host.GetPreparedLSN()'
-  replacement: 'holder.sent = slices.Max(append([]wal.LSN{s.host.GetPreparedLSN()}, s.required...))'
+  text: 'holder.sent = s.env.Pipeline.GetDurableLSN()'
+  replacement: 'holder.sent = slices.Max(append([]wal.LSN{s.env.Pipeline.GetDurableLSN()}, s.required...))'
   package: testing/incident
   test: TestTornWriteIsNoLie
 - name: remote_mark_is_stored_first
   file: node/marks/store.go
-  text: 's.host.RunWhenDurable('
-  replacement: 's.host.RunAfter(0, '
+  text: 's.env.Pipeline.RunWhenDurable(commit.SyncNow, '
+  replacement: 's.env.Replicas.RunAfter(0, '
   package: testing/incident
   test: TestHolderConfirmsOnlyADurableMark
 - name: remote_mark_holder_run
@@ -162,7 +162,7 @@
   test: TestGeneralOverloadRemovesNoMarkHolder
 - name: holder_timeout_follows_late_majority
   file: node/marks/sender.go
-  text: 's.host.Now() < s.overloadedUntil'
+  text: 's.env.Replicas.Now() < s.overloadedUntil'
   replacement: 'false'
   package: testing/incident
   test: TestGeneralOverloadRemovesNoMarkHolder
@@ -227,7 +227,7 @@
   package: testing/incident
   test: TestIntactMemberWithoutALaterEntryPreventsAStopByMarks
 - name: committed_point_needs_no_mark
-  file: node/log.go
+  file: node/commit.go
   text: 'if header.Committed != nil { // Nothing awaits'
   replacement: 'if false { // Nothing awaits'
   package: testing/incident
