@@ -35,6 +35,8 @@ type NodeOptions struct {
 	// SharedMemoryDirectory holds the log's high-water mark. It must be on tmpfs.
 	SharedMemoryDirectory string
 	TrustFsync            bool
+	// Simulation is nil in real time.
+	Simulation poller.Simulation
 }
 
 // nodeServer implements node.Driver. Once runLoop has started, only its goroutine uses the fields that change.
@@ -81,7 +83,7 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	if err := mark.bindAddress(options.SharedMemoryDirectory, run, address.Address); err != nil {
 		return err
 	}
-	events, err := poller.New()
+	events, err := poller.NewSimulated(options.Simulation)
 	if err != nil {
 		return err
 	}

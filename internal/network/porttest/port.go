@@ -3,6 +3,8 @@
 // A reservation is a socket that is bound, has SO_REUSEADDR, and never listens. Linux assigns its port neither to a bind to
 // port 0 nor to an outgoing connection. A listener with SO_REUSEADDR, which Go sets, can bind the address explicitly, from
 // any process and repeatedly. While there is no listener, connections are refused.
+//
+// Within sockettest.Run, the addresses and listeners belong to its simulated network.
 package porttest
 
 import (
@@ -14,6 +16,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 // ReserveAddress returns an address on 127.0.0.1 that has no listener and is reserved until the cleanup of t.
@@ -27,7 +31,11 @@ func ReserveAddress(t testing.TB) string {
 	require.NoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
 	bound, err := unix.Getsockname(descriptor)
 	require.NoError(t, err)
-	return fmt.Sprint("127.0.0.1:", bound.(*unix.SockaddrInet4).Port)
+	address := fmt.Sprint("127.0.0.1:", bound.(*unix.SockaddrInet4).Port)
+	if network := sockettest.FindNetwork(t); network != nil {
+		network.ClaimAddress(address)
+	}
+	return address
 }
 
 // OpenListener listens on a newly reserved address until Close or the cleanup of t.
@@ -39,6 +47,9 @@ func OpenListener(t testing.TB) net.Listener {
 // OpenListenerAt listens on address, which ReserveAddress returned, until Close or the cleanup of t.
 func OpenListenerAt(t testing.TB, address string) net.Listener {
 	t.Helper()
+	if network := sockettest.FindNetwork(t); network != nil {
+		return network.Listen(address)
+	}
 	opened, err := net.Listen("tcp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = opened.Close() }) // The test may have closed it.

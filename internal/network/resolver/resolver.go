@@ -29,6 +29,17 @@ type Cache struct {
 	lookUp func(ctx context.Context, host string) ([]string, error)
 	mutex  sync.Mutex
 	hosts  map[string]*hostState
+	// dialers maps an address to the DialFunc that replaces TCP for it.
+	dialers sync.Map
+}
+
+// DialFunc opens a connection to address.
+type DialFunc func(ctx context.Context, address string) (net.Conn, error)
+
+// OverrideDialer makes DialTCP call dial for address, until restore is called. Tests connect a simulated network with it.
+func (c *Cache) OverrideDialer(address string, dial DialFunc) (restore func()) {
+	c.dialers.Store(address, dial)
+	return func() { c.dialers.Delete(address) }
 }
 
 // System uses the resolver of the operating system.
@@ -117,6 +128,9 @@ func (c *Cache) runLookup(host string, state *hostState) {
 
 // DialTCP returns the first connection to any of the addresses of a host, or the first error.
 func (c *Cache) DialTCP(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
+	if dial, isOverridden := c.dialers.Load(address); isOverridden {
+		return dial.(DialFunc)(ctx, address)
+	}
 	addresses, err := c.ResolveAddress(ctx, address)
 	if err != nil {
 		return nil, err

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 )
 
 func TestSlowLookupServesLaterDials(t *testing.T) {
@@ -37,13 +35,7 @@ func TestSlowLookupServesLaterDials(t *testing.T) {
 	})
 }
 
-func TestDialTriesEachAddressOfAHost(t *testing.T) {
-	_, port, err := net.SplitHostPort(porttest.OpenListener(t).Addr().String())
-	require.NoError(t, err)
-	cache := &Cache{hosts: map[string]*hostState{}, lookUp: func(context.Context, string) ([]string, error) {
-		return []string{"127.0.0.2", "127.0.0.1", "127.0.0.3"}, nil
-	}}
-	conn, err := cache.DialTCP(t.Context(), &net.Dialer{}, "node.test:"+port)
-	require.NoError(t, err)
-	require.NoError(t, conn.Close())
+// NewFixedCache serves the tests that need package porttest, which imports this one.
+func NewFixedCache(addresses ...string) *Cache {
+	return &Cache{hosts: map[string]*hostState{}, lookUp: func(context.Context, string) ([]string, error) { return addresses, nil }}
 }

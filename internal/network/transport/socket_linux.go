@@ -17,6 +17,9 @@ func configureSocket(socket syscall.RawConn) error {
 			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds())),
 		)
 	})
+	if errors.Is(optionErr, unix.EOPNOTSUPP) { // A Unix socket loses no packets, and has no such timeout.
+		return err
+	}
 	return errors.Join(err, optionErr)
 }
 

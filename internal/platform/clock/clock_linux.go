@@ -24,7 +24,9 @@ type bootClock struct {
 
 var (
 	monotonicOrigin = time.Now()
-	systemClock     = bootClock{
+	// simulatedBootTime is a day before the time at which every bubble starts.
+	simulatedBootTime = time.Date(1999, time.December, 31, 0, 0, 0, 0, time.UTC)
+	systemClock       = bootClock{
 		readMonotonic: func() time.Duration { return time.Since(monotonicOrigin) },
 		readBoot: func() time.Duration {
 			var reading unix.Timespec
@@ -42,6 +44,9 @@ func Now() time.Duration { return systemClock.readTime() }
 
 func (c *bootClock) readTime() time.Duration {
 	monotonic := c.readMonotonic()
+	if monotonic < 0 { // Only the clock of a testing/synctest bubble precedes monotonicOrigin.
+		return time.Since(simulatedBootTime)
+	}
 	if validUntil := monotonic + offsetLifetime; int64(monotonic) >= c.validUntil.Load() {
 		boot := c.readBoot()
 		monotonic = c.readMonotonic()

@@ -21,6 +21,7 @@ const (
 // Worker runs one blocking job for the loop, again and again. Its thread waits in the kernel, so Start wakes it directly. A
 // goroutine that the loop made runnable would wait on the loop's processor until another thread stole it.
 type Worker struct {
+	poller     *Poller
 	descriptor int
 }
 
@@ -34,11 +35,14 @@ func (p *Poller) NewWorker(job func()) (*Worker, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create an eventfd: %w", err)
 	}
-	worker, file := &Worker{descriptor: descriptor}, os.NewFile(uintptr(descriptor), "eventfd")
+	worker, file := &Worker{poller: p, descriptor: descriptor}, os.NewFile(uintptr(descriptor), "eventfd")
 	go func() {
 		defer file.Close()
 		var counter [8]byte
 		for yieldedAt := time.Now(); ; {
+			if p.simulation != nil {
+				p.simulation.WaitUntilReadable(descriptor, time.Time{})
+			}
 			if _, err := file.Read(counter[:]); err != nil || binary.NativeEndian.Uint64(counter[:]) >= closeIncrement {
 				return
 			}
@@ -53,7 +57,12 @@ func (p *Poller) NewWorker(job func()) (*Worker, error) {
 }
 
 // Start has the job called once more. Calls that precede its beginning share it. The job itself may call it too.
-func (w *Worker) Start() { addToEventCounter(w.descriptor, 1) }
+func (w *Worker) Start() { w.signal(1) }
 
 // Close is the last call. It does not wait for a running job, and cancels one that has not begun.
-func (w *Worker) Close() { addToEventCounter(w.descriptor, closeIncrement) }
+func (w *Worker) Close() { w.signal(closeIncrement) }
+
+func (w *Worker) signal(increment uint64) {
+	addToEventCounter(w.descriptor, increment)
+	w.poller.wakeSimulation()
+}
