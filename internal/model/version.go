@@ -135,7 +135,11 @@ const (
 )
 
 // Gates of cluster version 6. Each feature that the last release cannot decode has one, which is named for the feature.
-const ()
+const (
+	// UnchecksummedBlocksVersion permits a frame of table blocks without a checksum, inside TLS. No frame is stored, so the sender
+	// compares it with the receiver's Software.Max.
+	UnchecksummedBlocksVersion ClusterVersion = 6
+)
 
 // Gates of released versions, which remain because they decide how stored data is read.
 const (

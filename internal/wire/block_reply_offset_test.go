@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +14,10 @@ func FuzzFindBlockDataOffset(f *testing.F) {
 	f.Fuzz(func(t *testing.T, id uint64, first int64, data []byte) {
 		_ = data[FindBlockDataOffset(data):]
 		blocks := append([]byte("blocks"), data...)
-		encoded := AppendMessage(nil, &BlockReply{ID: id, First: first, Extents: []Extent{{First: first, Data: blocks}}})
+		reply := &BlockReply{ID: id, First: first, Extents: []Extent{{First: first, Data: blocks, Unverified: id%2 == 0}}, Held: first}
+		encoded := AppendMessage(nil, reply)
+		partial, offset := reply.AppendWithoutBlocks(bytes.Clone(data))
+		require.Equal(t, slices.Concat(data, encoded), slices.Insert(partial, offset, blocks...))
 		require.True(t, bytes.HasPrefix(encoded[FindBlockDataOffset(encoded[:min(128, len(encoded))]):], blocks))
 	})
 }

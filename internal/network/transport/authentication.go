@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 )
 
@@ -24,7 +25,7 @@ var channelRoles = map[Channel]struct {
 }
 
 // authenticateListener runs the dialer's side of TLS. It returns the connection to use or, with an error, to close.
-func (e *Endpoint) authenticateListener(plain net.Conn, address string, sent hello) (net.Conn, error) {
+func (e *Endpoint) authenticateListener(plain net.Conn, address string, sent, received hello) (net.Conn, error) {
 	peer := credentials.Identity{Role: channelRoles[sent.channel].listener, Name: sent.receiver}
 	var buffer *recordBuffer
 	if sent.channel == ChannelBulk {
@@ -39,7 +40,7 @@ func (e *Endpoint) authenticateListener(plain net.Conn, address string, sent hel
 	}
 	var conn net.Conn = e.Credential.WatchListener(secured, address, config)
 	if buffer != nil {
-		conn = batchingConn{conn, buffer}
+		conn = batchingConn{Conn: conn, buffer: buffer, omitsBlockChecksums: received.software.Max >= model.UnchecksummedBlocksVersion}
 	}
 	return conn, classifyTLSError(err)
 }

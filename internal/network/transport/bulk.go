@@ -1,8 +1,13 @@
 package transport
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"io"
+	"math"
+	"net"
 
+	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/platform/bufferpool"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -13,6 +18,8 @@ const (
 	// A background reply above minStripedSize may use any of those. One goroutine encrypts and writes under 1 GB/s, and only
 	// a rate of that order has replies of this size.
 	minStripedSize = 500 << 10
+	// Blocks of these sizes are sent from their own buffer. The receiver reads such a frame into a pooled one.
+	minUncopiedSize, maxUncopiedSize = 16 << 10, bufferpool.MaxSize - bufferpool.Alignment
 )
 
 // BulkLink is an outbound stream on ChannelBulk, which may lose and reorder messages. It is not safe for concurrent use.
@@ -40,14 +47,65 @@ func (l *BulkLink) Send(message wire.Message) {
 		}
 		stripe = 1 + l.lastStripe
 	}
-	l.stripes[stripe].sendWith((*Conn).SendImmutable, message)
+	l.stripes[stripe].sendWith((*Conn).sendBulk, message)
 }
 
-// releaseBlocks is called once message is encoded.
-func releaseBlocks(message wire.Message) {
-	if reply, isReply := message.(*wire.BlockReply); isReply {
-		bufferpool.Put(reply.Buffer)
+// sendBulk is SendImmutable, but never encodes on the calling goroutine.
+func (c *Conn) sendBulk(message wire.Message) bool {
+	size := message.Msgsize()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isQueued := c.enqueueMessage(message, math.MaxInt)
+	if isQueued {
+		c.unencodedBytes += size
+		c.addQueuedBytes(size)
 	}
+	return isQueued
+}
+
+// writeFrames writes the frames in buffer, and then those of messages, for which it uses buffer. It releases the Buffer of each
+// *wire.BlockReply.
+func writeFrames(socket net.Conn, buffer *[]byte, messages []wire.Message) (err error) {
+	for _, message := range messages {
+		reply, isReply := message.(*wire.BlockReply)
+		if isReply && len(reply.Extents) == 1 && len(reply.Extents[0].Data) >= minUncopiedSize && len(reply.Extents[0].Data) <= maxUncopiedSize {
+			err = writeBlockFrame(socket, buffer, reply)
+		} else {
+			*buffer, err = appendFrame(*buffer, message)
+		}
+		if err != nil {
+			return err
+		}
+		if isReply {
+			bufferpool.Put(reply.Buffer)
+		}
+	}
+	if len(*buffer) > 0 {
+		_, err = socket.Write(*buffer)
+	}
+	return err
+}
+
+// writeBlockFrame writes and empties buffer, and then writes the frame of reply without a copy of its one extent.
+func writeBlockFrame(socket net.Conn, buffer *[]byte, reply *wire.BlockReply) (err error) {
+	start, blocks := len(*buffer), reply.Extents[0].Data
+	encoded, blocksOffset := reply.AppendWithoutBlocks(append(*buffer, make([]byte, frameHeaderSize)...))
+	*buffer = encoded[:0]
+	binary.LittleEndian.PutUint32(encoded[start:], uint32(len(encoded)-start-frameHeaderSize+len(blocks)))
+	secured, usesTLS := socket.(batchingConn)
+	if !secured.omitsBlockChecksums {
+		var checksum uint32
+		for _, part := range [...][]byte{encoded[start+frameHeaderSize : blocksOffset], blocks, encoded[blocksOffset:]} {
+			checksum = crc32.Update(checksum, castagnoli, part)
+		}
+		binary.LittleEndian.PutUint32(encoded[start+4:], checksum)
+	}
+	parts := net.Buffers{encoded[:blocksOffset], blocks, encoded[blocksOffset:]}
+	if usesTLS {
+		return secured.writeParts(parts...)
+	}
+	_, err = parts.WriteTo(socket)
+	return err
 }
 
 // Close closes the connections, and discards every later message.
@@ -58,9 +116,11 @@ func (l *BulkLink) Close() {
 }
 
 // ReceiveBulk is Receive for ChannelBulk. It reads a large frame straight into a pooled buffer, which a
-// *wire.BlockReply then has as its Buffer.
+// *wire.BlockReply then has as its Buffer. Inside TLS it ignores the checksum of that frame: TLS covers the connection, and
+// digests cover the blocks from disk to disk.
 func (c *Conn) ReceiveBulk() (wire.Message, error) {
 	var buffer *[]byte
+	_, c.reader.isAuthenticated = c.reader.source.(credentials.Conn)
 	c.reader.allocate = func(length int) []byte {
 		// The blocks start at an aligned address, so direct I/O needs no copy.
 		start := -wire.FindBlockDataOffset(c.reader.unread) & (bufferpool.Alignment - 1)
@@ -72,6 +132,10 @@ func (c *Conn) ReceiveBulk() (wire.Message, error) {
 		reply.Buffer = buffer
 	}
 	return message, err
+}
+
+func (r *frameReader) usesAllocation(length int) bool {
+	return r.allocate != nil && length >= bufferpool.MinSize && length <= bufferpool.MaxSize
 }
 
 // readAllocatedPayload reads length bytes into the result of r.allocate.

@@ -47,6 +47,8 @@ type Conn struct {
 	queue *[]byte
 	// unencoded holds the messages that follow queue.
 	unencoded []wire.Message
+	// unencodedBytes is the part of queuedBytes that is for unencoded.
+	unencodedBytes int
 	// queuedBytes counts queue and the write in progress.
 	queuedBytes int
 	flushing    bool
@@ -109,7 +111,6 @@ func (c *Conn) addQueuedBytes(byteCount int) {
 func appendFrames(buffer []byte, messages []wire.Message) (_ []byte, err error) {
 	for index := 0; index < len(messages) && err == nil; index++ {
 		buffer, err = appendFrame(buffer, messages[index])
-		releaseBlocks(messages[index])
 	}
 	return buffer, err
 }
@@ -133,23 +134,20 @@ func (c *Conn) startFlush() {
 	}
 }
 
-// flushQueue writes everything that is queued with one system call, until the queue stays empty.
+// flushQueue writes everything that is queued, until the queue stays empty.
 func (c *Conn) flushQueue() {
 	runtime.Gosched() // Events that are ready to run add their messages to the first write.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for c.queue != nil {
-		buffer, countedBytes := c.queue, len(*c.queue)
+		buffer, countedBytes := c.queue, len(*c.queue)+c.unencodedBytes
 		var unencoded []wire.Message
 		if len(c.unencoded) > 0 {
 			unencoded, c.unencoded = c.unencoded, nil
 		}
-		c.queue = nil
+		c.queue, c.unencodedBytes = nil, 0
 		c.mutex.Unlock()
-		var err error
-		if *buffer, err = appendFrames(*buffer, unencoded); err == nil {
-			_, err = c.socket.Write(*buffer)
-		}
+		err := writeFrames(c.socket, buffer, unencoded)
 		c.mutex.Lock()
 		c.addQueuedBytes(-countedBytes)
 		releaseSendBuffer(buffer)
@@ -239,8 +237,8 @@ func (c *Conn) closeLocked(cause error) {
 		c.account.pool.removeConn(c)
 	}
 	if c.queue != nil {
-		c.addQueuedBytes(-len(*c.queue))
-		c.queue, c.unencoded = nil, nil
+		c.addQueuedBytes(-len(*c.queue) - c.unencodedBytes)
+		c.queue, c.unencoded, c.unencodedBytes = nil, nil, 0
 	}
 	if c.socket != nil {
 		_ = c.socket.Close()

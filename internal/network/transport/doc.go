@@ -30,4 +30,6 @@
 //	| length | checksum | message |
 //	| 4      | 4        | length  |
 //	+--------+----------+---------+
+//
+// On ChannelBulk inside TLS, a receiver ignores the checksum of a frame of blocks, and a sender that knows this from the hello leaves it 0.
 package transport

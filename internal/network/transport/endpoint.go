@@ -99,7 +99,7 @@ func (e *Endpoint) openConn(ctx context.Context, peerName, address string, chann
 	conn = plain
 	remote, err := exchangeHellos(plain, local)
 	if err == nil && local.usesTLS {
-		conn, err = e.authenticateListener(plain, address, local)
+		conn, err = e.authenticateListener(plain, address, local, remote)
 	}
 	if !stop() {
 		err = context.Cause(ctx)
@@ -203,6 +203,9 @@ func (e *Endpoint) newHello(peerName string, channel Channel) hello {
 
 func (e *Endpoint) wrapConn(tcp net.Conn, peer string, channel Channel, suitsLoop bool) net.Conn {
 	conn := tcp
+	if socket, isSocket := tcp.(Socket); isSocket && channel == ChannelBulk {
+		conn = newBulkSocket(socket)
+	}
 	if e.WrapConn != nil {
 		conn = e.WrapConn(conn, peer)
 	}

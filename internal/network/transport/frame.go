@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/pinecrest-freight/salvor/internal/platform/bufferpool"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -53,6 +52,8 @@ type frameReader struct {
 	parts       [][]byte
 	// allocate, if not nil, supplies the buffer of a payload whose size suits the buffer pool.
 	allocate func(length int) []byte
+	// isAuthenticated skips the checksum of a payload that allocate has supplied.
+	isAuthenticated bool
 	// account, if not nil, counts the chunks of the current frame, which have accountedBytes.
 	account        *memoryAccount
 	accountedBytes int
@@ -70,7 +71,9 @@ func (r *frameReader) readFrame() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.hasHeader = false
+	if r.hasHeader = false; r.isAuthenticated && r.usesAllocation(len(payload)) {
+		return payload, nil
+	}
 	if actual := crc32.Checksum(payload, castagnoli); actual != r.checksum {
 		return nil, fmt.Errorf("frame of %d bytes has checksum %08x, expected %08x", len(payload), actual, r.checksum)
 	}
@@ -112,7 +115,7 @@ func (r *frameReader) fillHeader() error {
 
 // readPayload collects the payload in chunks as it arrives, and only then allocates the result.
 func (r *frameReader) readPayload() ([]byte, error) {
-	if r.allocate != nil && r.missingSize >= bufferpool.MinSize && r.missingSize <= bufferpool.MaxSize {
+	if r.usesAllocation(r.missingSize) {
 		return r.readAllocatedPayload(r.missingSize)
 	}
 	for len(r.unread) < r.missingSize {

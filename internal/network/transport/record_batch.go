@@ -3,12 +3,11 @@ package transport
 import (
 	"cmp"
 	"net"
-	"slices"
 	"sync"
 )
 
-// recordBatchSize is the plaintext of one system call. Its records stay in the CPU cache.
-const recordBatchSize = 128 << 10
+// recordBatchSize is the size from which records are written. They stay in the CPU cache, and a reply of 512 KiB takes two system calls.
+const recordBatchSize = 264 << 10
 
 var recordBatchPool = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -27,8 +26,18 @@ func (b *recordBuffer) Write(record []byte) (int, error) {
 	if b.records == nil {
 		return b.Conn.Write(record)
 	}
-	*b.records = append(*b.records, record...)
-	return len(record), nil
+	if *b.records = append(*b.records, record...); len(*b.records) < recordBatchSize {
+		return len(record), nil
+	}
+	return len(record), b.writeRecords()
+}
+
+func (b *recordBuffer) writeRecords() (err error) {
+	if len(*b.records) > 0 {
+		_, err = b.Conn.Write(*b.records)
+	}
+	*b.records = (*b.records)[:0]
+	return err
 }
 
 func (b *recordBuffer) openBatch() {
@@ -40,8 +49,7 @@ func (b *recordBuffer) openBatch() {
 func (b *recordBuffer) flushBatch() error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	_, err := b.Conn.Write(*b.records)
-	*b.records = (*b.records)[:0]
+	err := b.writeRecords()
 	recordBatchPool.Put(b.records)
 	b.records = nil
 	return err
@@ -51,16 +59,22 @@ func (b *recordBuffer) flushBatch() error {
 type batchingConn struct {
 	net.Conn
 	buffer *recordBuffer
+	// omitsBlockChecksums tells that the peer ignores the checksum of a frame of blocks.
+	omitsBlockChecksums bool
 }
 
-func (c batchingConn) Write(data []byte) (count int, err error) {
-	for batch := range slices.Chunk(data, recordBatchSize) {
-		c.buffer.openBatch()
-		_, err := c.Conn.Write(batch)
-		if err := cmp.Or(err, c.buffer.flushBatch()); err != nil {
-			return count, err
-		}
-		count += len(batch)
+func (c batchingConn) Write(data []byte) (int, error) {
+	if err := c.writeParts(data); err != nil {
+		return 0, err
 	}
-	return count, nil
+	return len(data), nil
+}
+
+// writeParts writes the concatenation of parts.
+func (c batchingConn) writeParts(parts ...[]byte) (err error) {
+	c.buffer.openBatch()
+	for index := 0; index < len(parts) && err == nil; index++ {
+		_, err = c.Conn.Write(parts[index])
+	}
+	return cmp.Or(err, c.buffer.flushBatch())
 }

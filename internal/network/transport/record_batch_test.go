@@ -36,7 +36,7 @@ func TestRecordsShareASystemCallAndAreCounted(t *testing.T) {
 	socket, counter := &writeLogConn{}, &TrafficCounter{}
 	buffer := &recordBuffer{Conn: countingConn{socket, counter}}
 	data := bytes.Repeat([]byte("0123456"), recordBatchSize/3)
-	count, err := batchingConn{splittingConn{buffer}, buffer}.Write(data)
+	count, err := batchingConn{Conn: splittingConn{buffer}, buffer: buffer}.Write(data)
 	require.NoError(t, err)
 	require.Equal(t, len(data), count)
 	require.Len(t, socket.writes, 3)

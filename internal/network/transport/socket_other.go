@@ -8,3 +8,5 @@ import "syscall"
 func configureSocket(syscall.RawConn) error { return nil }
 
 func lowerPriority(syscall.RawConn) {}
+
+func newBulkSocket(socket Socket) Socket { return socket }

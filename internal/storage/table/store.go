@@ -20,7 +20,7 @@ const (
 	defaultCacheSize        = 64 << 20
 	defaultMaxOpenFileCount = 1024
 	// maxTransientFileCount is the part of that budget for the descriptors that exist during one call to the
-	// file system, such as a read of the device.
+	// file system, such as a read of the device, and the 16 that package vfs keeps for the next.
 	maxTransientFileCount = 32
 	// Digest pages take a sixteenth of the cache, within these bounds. Merges, copies and scrubs need each page briefly.
 	minPageCount, maxPageCount = 64, 16384

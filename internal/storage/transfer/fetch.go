@@ -265,7 +265,11 @@ func (m *Manager) pullSpans(f *fileFetch, spans []table.Span, needsAnotherPass b
 
 func (m *Manager) completeFile(f *fileFetch) {
 	f.enterState(fetchCompleting, nil)
-	m.getTransferPool(f.urgency == Recovery).Submit(func() error {
+	pool := &m.completionPool
+	if f.urgency == Recovery {
+		pool = &m.urgentPool
+	}
+	pool.Submit(func() error {
 		return m.Store.CompleteFile(f.key.Partition, &f.file)
 	}, func(err error) {
 		if errors.Is(err, table.ErrLostWrites) {

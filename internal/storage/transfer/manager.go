@@ -58,6 +58,8 @@ type Manager struct {
 
 	// Each kind of work has its own pool, so that none waits behind a slower kind.
 	urgentPool, bulkPool, MaintenancePool WorkerPool
+	// completionPool syncs and renames fetched files. Its workers mostly wait for the same commit of the file system's journal.
+	completionPool WorkerPool
 
 	// pulls is in order of finishTag, and then of creation. It may hold finished pulls, and pullsByID does not.
 	pulls      []*pull
@@ -99,6 +101,7 @@ func NewManager(host Host, store *table.Store, scrubFiles ScrubFunc) *Manager {
 		access:            accessState{repairing: map[table.FileKey]bool{}},
 	}
 	m.urgentPool, m.bulkPool, m.MaintenancePool = m.NewWorkerPool(8), m.NewWorkerPool(8), m.NewWorkerPool(4)
+	m.completionPool = m.NewWorkerPool(16)
 	return m
 }
 

@@ -94,7 +94,7 @@ func CheckDeviceReads(directory string) error {
 	path := filepath.Join(directory, probeName)
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err == nil {
-		err = errors.Join(os.Remove(path), probeDeviceReads(osFile{file}), file.Close())
+		err = errors.Join(os.Remove(path), probeDeviceReads(osFile{file}), osFile{file}.Close())
 	}
 	for _, verdict := range []error{ErrCachedReads, ErrUnconfirmedReads} {
 		if errors.Is(err, verdict) {

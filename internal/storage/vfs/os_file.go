@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -112,21 +111,6 @@ func (f osFile) useDescriptor(operation string, action func(descriptor int) erro
 		return &fs.PathError{Op: operation, Path: f.Name(), Err: actionErr}
 	}
 	return nil
-}
-
-// useDirectDescriptor calls action with a second descriptor of the same inode, because O_DIRECT on the
-// first would apply to concurrent calls too.
-func (f osFile) useDirectDescriptor(operation string, accessMode int, action func(descriptor int) error) error {
-	return f.useDescriptor(operation+" with O_DIRECT", func(descriptor int) error {
-		direct, err := unix.Open(fmt.Sprint("/proc/self/fd/", descriptor), accessMode|unix.O_DIRECT|unix.O_CLOEXEC, 0)
-		if errors.Is(err, unix.ENOENT) {
-			return errors.New("/proc is not mounted") // ENOENT would read as a deleted data file.
-		}
-		if err != nil {
-			return err
-		}
-		return errors.Join(classifyDirectError(action(direct)), unix.Close(direct))
-	})
 }
 
 // NewAlignedBuffer returns size bytes that start at a multiple of SectorSize in memory. ReadDeviceAt
