@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -16,6 +15,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinecrest-freight/salvor/bench/internal/generated"
+	"github.com/pinecrest-freight/salvor/bench/internal/must"
 	"github.com/pinecrest-freight/salvor/client"
 )
 
@@ -28,7 +29,7 @@ const (
 
 // load sends one kind of request to uniformly random keys. A wrong answer ends the process.
 type load struct {
-	dataset
+	generated.Dataset
 	store     *client.Client
 	operation string
 	random    *rand.Rand
@@ -55,14 +56,14 @@ func runLoad(directory string, arguments []string) {
 	keyLimit := flags.Uint("keys", math.MaxUint32, "use only this number of keys")
 	seed := flags.Uint64("seed", rand.Uint64(), "seed of the key selection")
 	pids := flags.String("pids", "", "process IDs of the nodes, whose resource usage is printed")
-	requireSuccess(flags.Parse(arguments))
+	must.Succeed(flags.Parse(arguments))
 	if !slices.Contains([]string{"get", "absent", "set", "ifeq"}, *operation) || *rate <= 0 || *keyLimit == 0 {
 		log.Fatalf("-operation is %q, -rate %v and -keys %d, expected get, absent, set or ifeq, and positive numbers", *operation, *rate, *keyLimit)
 	}
 
 	l := &load{
-		dataset: loadFile[dataset](directory, datasetFile), writeCounts: loadFile[[]uint16](directory, writeCountsFile),
-		store: requireResult(client.Open(context.Background(), clusterFile)), operation: *operation, random: rand.New(rand.NewPCG(*seed, 0)),
+		Dataset: generated.LoadFile[generated.Dataset](directory, datasetFile), writeCounts: generated.LoadFile[[]uint16](directory, writeCountsFile),
+		store: must.Get(client.Open(context.Background(), clusterFile)), operation: *operation, random: rand.New(rand.NewPCG(*seed, 0)),
 	}
 	defer l.store.Close()
 	l.keyLimit = uint32(min(*keyLimit, uint(l.KeyCount)))
@@ -95,7 +96,7 @@ func runLoad(directory string, arguments []string) {
 	sampleCount := min(len(l.writtenIndexes), readBackCount)
 	l.checkKeys(sampleCount, func(number int) uint32 { return l.writtenIndexes[number*len(l.writtenIndexes)/sampleCount] })
 	if l.isWrite() {
-		saveFile(directory, writeCountsFile, l.writeCounts)
+		generated.SaveFile(directory, writeCountsFile, l.writeCounts)
 	}
 	fmt.Println(summary)
 }
@@ -118,15 +119,15 @@ func (l *load) acquireKey() (index uint32, writeCount uint16) {
 
 func (l *load) submitRequest(scheduledAt time.Time) {
 	index, writeCount := l.acquireKey()
-	request := client.Request{Operation: client.OperationGet, Key: l.formatKey(index)}
+	request := client.Request{Operation: client.OperationGet, Key: l.FormatKey(index)}
 	if l.operation == "absent" {
 		request.Key = append(request.Key, 'x')
 	}
 	if l.isWrite() {
-		request.Operation, request.Value = client.OperationSet, l.computeValue(index, writeCount+1)
+		request.Operation, request.Value = client.OperationSet, l.ComputeValue(index, writeCount+1)
 	}
 	if l.operation == "ifeq" {
-		request.Condition, request.Expected = client.IfEqual, l.computeValue(index, writeCount)
+		request.Condition, request.Expected = client.IfEqual, l.ComputeValue(index, writeCount)
 	}
 	l.pending.Add(1)
 	l.store.Submit(request, func(result client.Result) {
@@ -142,7 +143,7 @@ func (l *load) submitRequest(scheduledAt time.Time) {
 		case result.Err == nil && l.isWrite():
 			writeCount, l.writtenIndexes = writeCount+1, append(l.writtenIndexes, index)
 		case result.Err == nil && l.operation == "get":
-			requireSuccess(l.checkValue(index, writeCount, result.Value))
+			must.Succeed(l.CheckValue(index, writeCount, result.Value))
 		}
 		if l.writeCounts[index] = writeCount; result.Err == nil {
 			l.latencies = append(l.latencies, latency)
@@ -152,13 +153,6 @@ func (l *load) submitRequest(scheduledAt time.Time) {
 	})
 }
 
-func (d *dataset) checkValue(index uint32, writeCount uint16, value []byte) error {
-	if expected := d.computeValue(index, writeCount); !bytes.Equal(value, expected) {
-		return fmt.Errorf("%s has a value of %d bytes that starts with %.8x after %d writes, expected %.8x", d.formatKey(index), len(value), value, writeCount, expected)
-	}
-	return nil
-}
-
 // checkKeys reads keyCount keys, while no request is pending.
 func (l *load) checkKeys(keyCount int, getIndex func(number int) uint32) {
 	var readers errgroup.Group
@@ -166,12 +160,12 @@ func (l *load) checkKeys(keyCount int, getIndex func(number int) uint32) {
 	for number := range keyCount {
 		if index := getIndex(number); l.writeCounts[index] != unknownCount {
 			readers.Go(func() error {
-				result := l.store.Execute(context.Background(), client.Request{Operation: client.OperationGet, Key: l.formatKey(index), Timeout: time.Minute})
-				return cmp.Or(result.Err, l.checkValue(index, l.writeCounts[index], result.Value))
+				result := l.store.Execute(context.Background(), client.Request{Operation: client.OperationGet, Key: l.FormatKey(index), Timeout: time.Minute})
+				return cmp.Or(result.Err, l.CheckValue(index, l.writeCounts[index], result.Value))
 			})
 		}
 	}
-	requireSuccess(readers.Wait())
+	must.Succeed(readers.Wait())
 }
 
 func (l *load) formatLatency(elapsed time.Duration) string {

@@ -11,25 +11,20 @@ package main
 import (
 	"log"
 	"os"
+
+	"github.com/pinecrest-freight/salvor/bench/internal/generated"
 )
 
+// These files in the data set's directory hold a generated.Dataset, a [][]model.TableFile by partition, and a []uint16 by key index.
+const datasetFile, manifestsFile, writeCountsFile = "dataset.gob", "manifests.gob", "write_counts.gob"
+
 var clusterFile = os.Getenv("SALVOR_CLUSTER")
-
-func requireSuccess(err error) {
-	if err != nil {
-		log.Fatal(err)
-	}
-}
-
-func requireResult[Result any](result Result, err error) Result {
-	requireSuccess(err)
-	return result
-}
 
 func main() {
 	log.SetFlags(0)
 	commands := map[string]func(directory string, arguments []string){
-		"generate": generateTables, "seed": seedPartitions, "install": installTables, "evict": evictFiles, "load": runLoad,
+		"generate": generateTables, "install": installTables, "evict": evictFiles, "load": runLoad,
+		"seed": func(string, []string) { generated.SeedPartitions(clusterFile) },
 	}
 	if len(os.Args) < 3 || commands[os.Args[1]] == nil {
 		log.Fatal("usage: dataset generate|seed|install|evict|load DIRECTORY [FLAG...]")

@@ -14,6 +14,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/pinecrest-freight/salvor/bench/internal/generated"
+	"github.com/pinecrest-freight/salvor/bench/internal/must"
 )
 
 // windowsPerCycle is the number of intervals of a merge cycle among which the peak is taken. It bounds the ratio of peak to mean.
@@ -27,7 +30,7 @@ type tableEvent struct {
 
 func listTables(directory string) map[string]bool {
 	names := map[string]bool{}
-	for _, path := range requireResult(filepath.Glob(filepath.Join(directory, "*.table"))) {
+	for _, path := range must.Get(filepath.Glob(filepath.Join(directory, "*.table"))) {
 		names[filepath.Base(path)] = true
 	}
 	return names
@@ -37,8 +40,8 @@ func listTables(directory string) map[string]bool {
 // that existed at its start is deleted, whatever the merge policy.
 func watchMergeCycles(cycleCount int, done func()) <-chan []tableEvent {
 	directory := filepath.Join(filepath.Dir(clusterFile), "n0", "data", "tables")
-	descriptor := requireResult(unix.InotifyInit())
-	requireResult(unix.InotifyAddWatch(descriptor, directory, unix.IN_MOVE|unix.IN_DELETE))
+	descriptor := must.Get(unix.InotifyInit())
+	must.Get(unix.InotifyAddWatch(descriptor, directory, unix.IN_MOVE|unix.IN_DELETE))
 	reader := bufio.NewReader(os.NewFile(uintptr(descriptor), "inotify"))
 	result := make(chan []tableEvent, 1)
 	go func() {
@@ -48,7 +51,7 @@ func watchMergeCycles(cycleCount int, done func()) <-chan []tableEvent {
 				if name, mask := readNotification(reader); mask&unix.IN_MOVED_TO == 0 {
 					delete(remaining, name)
 				} else if strings.HasSuffix(name, ".table") { // The name is PARTITION-BALLOT-SEQUENCE-PART-SIZE-DIGEST.table.
-					events = append(events, tableEvent{time.Now(), requireResult(strconv.ParseFloat(strings.Split(name, "-")[4], 64))})
+					events = append(events, tableEvent{time.Now(), must.Get(strconv.ParseFloat(strings.Split(name, "-")[4], 64))})
 				}
 			}
 		}
@@ -60,12 +63,12 @@ func watchMergeCycles(cycleCount int, done func()) <-chan []tableEvent {
 
 func readNotification(reader io.Reader) (name string, mask uint32) {
 	var header unix.InotifyEvent
-	requireSuccess(binary.Read(reader, binary.NativeEndian, &header))
+	must.Succeed(binary.Read(reader, binary.NativeEndian, &header))
 	if header.Mask&unix.IN_Q_OVERFLOW != 0 {
 		log.Fatal("the inotify queue has overflowed")
 	}
 	paddedName := make([]byte, header.Len)
-	requireResult(io.ReadFull(reader, paddedName))
+	must.Get(io.ReadFull(reader, paddedName))
 	return unix.ByteSliceToString(paddedName), header.Mask
 }
 
@@ -78,5 +81,5 @@ func formatTableTraffic(events []tableEvent, start time.Time, elapsed time.Durat
 		totalSize += event.size
 	}
 	return fmt.Sprintf("new tables %.0f MB/s a node, write amplification %.1f, peak over mean %.1f",
-		totalSize/1e6/elapsed.Seconds(), totalSize/float64(writeCount*(keySize+valueSize)), slices.Max(windows)*float64(len(windows))/totalSize)
+		totalSize/1e6/elapsed.Seconds(), totalSize/float64(writeCount*(generated.KeySize+generated.ValueSize)), slices.Max(windows)*float64(len(windows))/totalSize)
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/pinecrest-freight/salvor/bench/internal/must"
 )
 
 // resourceUsage sums the counters of some processes. readCalls includes the reads of sockets.
@@ -14,9 +16,9 @@ type resourceUsage struct{ cpuSeconds, readCalls, deviceReadBytes, deviceWriteBy
 // readUsage takes process IDs that white space separates.
 func readUsage(pids string) (usage resourceUsage) {
 	for pid := range strings.FieldsSeq(pids) {
-		process := requireResult(procfs.NewProc(requireResult(strconv.Atoi(pid))))
-		counters := requireResult(process.IO())
-		usage.cpuSeconds += requireResult(process.Stat()).CPUTime()
+		process := must.Get(procfs.NewProc(must.Get(strconv.Atoi(pid))))
+		counters := must.Get(process.IO())
+		usage.cpuSeconds += must.Get(process.Stat()).CPUTime()
 		usage.readCalls += float64(counters.SyscR)
 		usage.deviceReadBytes += float64(counters.ReadBytes)
 		usage.deviceWriteBytes += float64(counters.WriteBytes)
