@@ -3,10 +3,8 @@ package client
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -52,21 +50,13 @@ func (f *Feed) startLink(address wire.NodeAddress) *feedLink {
 
 // pollNode runs one connection until it fails.
 func (f *Feed) pollNode(ctx context.Context, link *feedLink) (hasAnswered bool, err error) {
-	socket, software, err := f.client.router.DialNode(ctx, link.address)
+	socket, err := f.client.router.DialNode(ctx, link.address)
 	if err != nil {
 		return false, err
 	}
 	conn := transport.NewConn(socket)
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
-	if software.Max < model.FeedVersion {
-		err := fmt.Errorf("%w: the feed needs cluster version %d, and node %s supports at most %d", ErrInvalid, model.FeedVersion, link.address.Name, software.Max)
-		// Only a server shows the cluster's version. A decommissioned node can outlast the upgrade.
-		if _, servers := f.client.router.ListAddresses(); slices.Contains(servers, int(link.address.Node)) {
-			f.cancel(err)
-		}
-		return false, err
-	}
 	for response := (*wire.FeedResponse)(nil); ctx.Err() == nil; hasAnswered = true {
 		select {
 		case f.replies <- feedReply{link, response}:

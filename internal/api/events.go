@@ -49,8 +49,6 @@ type RestoredHistory struct {
 	LastBallot  model.Ballot `json:"last_ballot"`
 	// OwnBallots has the ballots within those bounds that this cluster has issued. Any other may be that of another restore.
 	OwnBallots model.BallotRanges `json:"own_ballots"`
-	// SkippedTerms takes the place of OwnBallots in the answer of a leader that precedes model.LineageVersion.
-	SkippedTerms []model.TermRange `json:"skipped_terms,omitempty"`
 	// SourceBallots, unless it is empty, has the ballots below FirstBallot that are known to be of the restored history.
 	SourceBallots model.BallotRanges `json:"source_ballots,omitempty"`
 	// Seals lists, oldest first, the seals that end the ballots below FirstBallot.
@@ -63,11 +61,7 @@ type RestoredHistory struct {
 
 // IsOwnBallot reports whether the restored cluster has issued ballot.
 func (h *RestoredHistory) IsOwnBallot(ballot model.Ballot) bool {
-	if h.OwnBallots != nil {
-		return h.OwnBallots.Contains(ballot)
-	}
-	source := model.RestoreSource{SkippedTerms: h.SkippedTerms}
-	return h.FirstBallot <= ballot && ballot <= h.LastBallot && !source.ListSkippedBallots().Contains(ballot)
+	return h.OwnBallots.Contains(ballot)
 }
 
 // RestoredSeal keeps the writes up to its Point, among those whose ballot is below Fence and not below the preceding seal's.

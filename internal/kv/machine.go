@@ -38,8 +38,6 @@ type Log interface {
 	GetLossMark() uint64
 	// GetLossState summarizes the approved losses of the partition's record.
 	GetLossState() model.LossState
-	// HasVersion reports whether the cluster may use the formats of version.
-	HasVersion(version model.ClusterVersion) bool
 }
 
 // Machine evaluates the requests of one partition.

@@ -31,7 +31,6 @@ func (p *testPartition) GetReadManifest() *model.Manifest    { return p.manifest
 func (*testPartition) GetBallot() model.Ballot               { return 1 }
 func (*testPartition) CheckKey([]byte) error                 { return nil }
 func (*testPartition) GetLossState() model.LossState         { return model.LossState{} }
-func (*testPartition) HasVersion(model.ClusterVersion) bool  { return true }
 func (*testPartition) GetLossMark() uint64                   { return 0 }
 
 func (p *testPartition) GetNextDecree() model.Decree {

@@ -196,7 +196,7 @@ func (m *Machine) decideWrite(write *Write, options *wire.Options, current *tabl
 
 // getInheritance returns what a write stores that keeps the value and the expiry of current.
 func (m *Machine) getInheritance(current *table.Version) model.Inheritance {
-	if m.log.GetLossMark() == 0 || !m.log.HasVersion(model.AnnotationVersion) {
+	if m.log.GetLossMark() == 0 {
 		return model.Inheritance{}
 	}
 	return current.GetAssignments()

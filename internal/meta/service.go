@@ -56,6 +56,9 @@ func (s *Service) GetNodeName(node model.NodeID) string { return s.member.GetNod
 // SetMembers replaces the members of the cluster file with those of the Raft configuration.
 func (s *Service) SetMembers(metas []config.Meta) { s.member.File = s.member.File.WithMetas(metas) }
 
+// SetMinVersion lets a simulation run the metadata of an earlier cluster version, which a later leader then migrates.
+func (s *Service) SetMinVersion(version model.ClusterVersion) { s.member.MinVersion = version }
+
 // GetLeader returns the leader's state machine, or nil on a follower.
 func (s *Service) GetLeader() *Leader { return s.leader }
 

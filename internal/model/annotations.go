@@ -29,7 +29,7 @@ func (p SharedPrefix) Combine(other SharedPrefix) SharedPrefix {
 	return min(p, other)
 }
 
-// Annotations is what an operation and its table record store only for a replay. It needs AnnotationVersion.
+// Annotations is what an operation and its table record store only for a replay.
 //
 // Each part that is not zero sets a flag in the stored ValueType, and follows the expiry in uvarints.
 type Annotations struct {

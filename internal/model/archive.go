@@ -118,7 +118,7 @@ type BacklogHeader struct {
 	Last      Position
 	// After precedes the entries, which are the payloads of consecutive records. It is nil once they are no longer needed.
 	After *Position
-	// IsFeed marks entries that the node retains for the feed instead of the archive. It needs FeedVersion.
+	// IsFeed marks entries that the node retains for the feed instead of the archive.
 	IsFeed bool
 }
 
@@ -135,12 +135,12 @@ type RestoreSource struct {
 	Time int64
 	// SkippedTerms lists the terms that rebuilds of the metadata have skipped before LineageVersion. Another restore may have used them.
 	SkippedTerms []TermRange `json:"-"`
-	// TracksOwnWrites is set if every checkpoint since the restore has Manifest.OwnWriteFence. It needs OwnWritesVersion.
+	// TracksOwnWrites is set if every checkpoint since the restore has Manifest.OwnWriteFence.
 	TracksOwnWrites bool `json:"-"`
-	// LowersClusterTime is set if the restore has started below the archive's cluster time. It needs OwnWritesVersion.
+	// LowersClusterTime is set if the restore has started below the archive's cluster time.
 	LowersClusterTime bool `json:",omitempty"`
 	// Ballots, unless it is empty, has the ballots that are known to be of the source, or of a history that the source has restored. Another
-	// branch or restore may have issued any ballot between them. It needs SourceBallotsVersion.
+	// branch or restore may have issued any ballot between them.
 	Ballots BallotRanges `json:",omitempty"`
 }
 

@@ -23,7 +23,7 @@ type Contradiction struct {
 	// IsFromMarks is set for a refuted DiskProof. Node is one of its witnesses, no copy need hold the entries, and Last is only a bound.
 	IsFromMarks bool
 	// IsCovered is set if the approval after a forced rebuild has given up the entries, although they may be later than its report. They
-	// stop nothing, and are added to that report. It needs ReturnedWritesVersion.
+	// stop nothing, and are added to that report.
 	IsCovered bool
 }
 

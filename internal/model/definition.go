@@ -41,9 +41,9 @@ type Definition struct {
 	RestoreSource     *RestoreSource
 	Retained          RetainedState
 	UpgradeTermOffset RetiredNumber
-	// KeyHash needs KeyHashVersion. Only a restore changes it, to that of the archive.
+	// Only a restore changes KeyHash, to that of the archive.
 	KeyHash KeyHash
-	// AwaitsRestore is set from the bootstrap by `salvor restore` until its seals. No partition opens meanwhile. It needs PendingRestoreVersion.
+	// AwaitsRestore is set from the bootstrap by `salvor restore` until its seals. No partition opens meanwhile.
 	AwaitsRestore bool
 }
 
@@ -98,9 +98,9 @@ type Settings struct {
 	Archive ArchiveURL `yaml:"archive,omitempty"`
 	// ArchiveRetention is how far back the archive can restore.
 	ArchiveRetention Retention `yaml:"archive_retention,omitempty"`
-	// ConfirmationQuorum, if nonzero, is the number of nodes that confirm each metadata entry. It needs ConfirmedLogVersion.
+	// ConfirmationQuorum, if nonzero, is the number of nodes that confirm each metadata entry.
 	ConfirmationQuorum QuorumSize `yaml:"confirmation_quorum,omitempty"`
-	// SlowRequestThreshold is the latency from which a node logs a request. Any but the default needs SlowThresholdVersion.
+	// SlowRequestThreshold is the latency from which a node logs a request.
 	SlowRequestThreshold SlowThreshold `yaml:"slow_request_threshold,omitempty"`
 }
 

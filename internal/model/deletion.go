@@ -31,7 +31,7 @@ type Deletion struct {
 	AppliesByFile bool
 	// KeySets tells any other checkpoint which keys are deleted. It lacks the files whose set was unreadable.
 	KeySets []DeletedKeySet
-	// Paged replaces KeySets that are too large for a record. It needs DeletionQueryVersion.
+	// Paged replaces KeySets that are too large for a record.
 	Paged *PagedKeySets
 }
 
@@ -65,8 +65,7 @@ type DeletedKeySet struct {
 	Filter []byte
 	// SparedHashes holds the sorted XXH3 hashes of keys.
 	SparedHashes []uint64
-	// UndecidedRanges holds the ranges of the primary's other lost blocks. In those, a key of the set is either absent or DAMAGED. It
-	// needs DeletionQueryVersion.
+	// UndecidedRanges holds the ranges of the primary's other lost blocks. In those, a key of the set is either absent or DAMAGED.
 	UndecidedRanges []KeyRange
 }
 

@@ -12,7 +12,7 @@ type DiskProof struct {
 	Ballot           Ballot
 	Decrees          DecreeRange
 	FromTime, ToTime int64
-	// AbsentMembers has the rest of the sealed write set. It needs LateWitnessVersion.
+	// AbsentMembers has the rest of the sealed write set.
 	AbsentMembers []AbsentMember
 }
 

@@ -24,8 +24,7 @@ const (
 	// EntryLost has no effect, and replaces an entry of Record.LostEntries. Its Key is the correction that gives it the
 	// digest of that entry, so every later position stays valid.
 	EntryLost
-	// EntryTransaction has several operations, the commands that caused them, and their replies in Previous. It needs
-	// TransactionVersion.
+	// EntryTransaction has several operations, the commands that caused them, and their replies in Previous.
 	EntryTransaction
 )
 
@@ -54,7 +53,7 @@ type Entry struct {
 	// Previous is the binary value that the write replaced, if its client asked for that, or the replies of a transaction. It only answers retries.
 	Previous string
 	// Disputed is the milliseconds by which an unconfirmed jump of the clocks had put Time ahead. Only the feed uses it, and the digest
-	// omits it. It needs ClockJumpVersion.
+	// omits it.
 	Disputed ClusterTime
 }
 

@@ -62,11 +62,11 @@ type Evidence struct {
 	CanSkipDamage bool
 	// IsUnprepared is set if a fetched checkpoint or a repaired entry awaits a full or stalled disk.
 	IsUnprepared bool
-	// Tables is nil in the answer to a fence, and before TableVerificationVersion.
+	// Tables is nil in the answer to a fence.
 	Tables *TableVerification
-	// Awaited lists, in order, the running nodes that keep a server from deleting LostBlocks. It needs AwaitedCopyVersion.
+	// Awaited lists, in order, the running nodes that keep a server from deleting LostBlocks.
 	Awaited []AwaitedCopy
-	// HasOnlyRestoredWrites is set if the entries since a restore are known to install checkpoints only. It needs OwnWritesVersion.
+	// HasOnlyRestoredWrites is set if the entries since a restore are known to install checkpoints only.
 	HasOnlyRestoredWrites bool
 }
 

@@ -43,14 +43,13 @@ type Identity struct {
 	// EarlierRuns lists, oldest first, the last runs that LastRun continues.
 	EarlierRuns                 []RunID
 	StartRevisions, Leaderships RetiredList
-	// ServiceEpoch is the highest epoch that the node has accepted. It needs LineageVersion.
+	// ServiceEpoch is the highest epoch that the node has accepted.
 	ServiceEpoch ServiceEpoch
-	// EpochRuns has an element for each of the last values of ServiceEpoch, oldest first. It needs EpochRunsVersion.
+	// EpochRuns has an element for each of the last values of ServiceEpoch, oldest first.
 	EpochRuns []EpochRuns
-	// IsReadOnly is set if Run could not read its log, and so has no LastRunEnd. It needs ReadOnlyRunVersion.
+	// IsReadOnly is set if Run could not read its log, and so has no LastRunEnd.
 	IsReadOnly bool
-	// RunEnds has the known ends of EarlierRuns. A rebuilt metadata log may name such a run as the registered one. It needs
-	// IntactForeignDiskVersion.
+	// RunEnds has the known ends of EarlierRuns. A rebuilt metadata log may name such a run as the registered one.
 	RunEnds []RunEnd
 }
 

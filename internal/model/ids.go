@@ -71,7 +71,7 @@ type Revision struct {
 	Index uint64
 	// Stamp is random for each leadership, so a log that was rolled back cannot repeat a Revision.
 	Stamp uint64
-	// Epoch needs LineageVersion.
+	// Epoch is zero before LineageVersion.
 	Epoch ServiceEpoch
 }
 

@@ -13,7 +13,7 @@ import (
 const importKeyPrefix = "salvor.import."
 
 // ImportBatch makes a Transaction one step of an import. It runs only if the partition's last batch of Job was Previous, so each
-// runs once, and in order. With Sequence 0 it only reads the ImportProgress. It needs BulkVersion.
+// runs once, and in order. With Sequence 0 it only reads the ImportProgress.
 type ImportBatch struct {
 	Job                Digest
 	Previous, Sequence uint64

@@ -53,7 +53,7 @@ func (a Assignment) AddFlag(flag Assignment) Assignment {
 }
 
 // Inheritance names the earlier writes on which a record builds: an increment keeps a value and an expiry from before it, and so
-// supersedes no lost write of either. It is zero before the partition's first approved loss, and needs AnnotationVersion.
+// supersedes no lost write of either. It is zero before the partition's first approved loss.
 type Inheritance struct{ Value, Expiry Assignment }
 
 // EmptiedInheritance is that of the delete of a collection that has no element left. It replaces no lost write of other elements.

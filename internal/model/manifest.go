@@ -78,9 +78,9 @@ type Manifest struct {
 	LostEntries []DecreeRange
 	// KeptDeleteSize estimates the bytes of the deletes since every copy was last in the write set.
 	KeptDeleteSize int64
-	// HasElements is set once a table has had an element of a collection, or an outcome. It needs TransactionVersion.
+	// HasElements is set once a table has had an element of a collection, or an outcome.
 	HasElements bool
-	// OwnWriteFence is the RestoreSource.Fence of the last cluster that has added a write to restored data, or 0. It needs OwnWritesVersion.
+	// OwnWriteFence is the RestoreSource.Fence of the last cluster that has added a write to restored data, or 0.
 	OwnWriteFence Ballot
 }
 

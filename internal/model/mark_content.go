@@ -7,7 +7,7 @@ import (
 
 //msgp:vartuple MarkContent
 
-// MarkContent is what a RemoteMark tells about single partitions. It needs MarkContentVersion. journal/exact-loss-by-marks.md has
+// MarkContent is what a RemoteMark tells about single partitions. journal/exact-loss-by-marks.md has
 // the proof and the cost.
 type MarkContent struct {
 	// Decrees has the last decree of each replica with a record that the sender has not released, as pairs of uvarints.

@@ -32,7 +32,7 @@ type MarkHolder struct {
 	Grant  GrantID
 	Member Member
 	Run    RunID
-	// IsPinged is set if the holder counts towards LostHolderCount. It needs HolderPingVersion.
+	// IsPinged is set if the holder counts towards LostHolderCount.
 	IsPinged bool
 }
 
@@ -51,10 +51,10 @@ type MarkedRun struct {
 	Holders    []MarkHolder
 	// End is the LSN at which the next start found the run's log to end, or 0 before that start has registered.
 	End uint64
-	// PeerRuns lists the runs that were in a write set with this one when it had ended. It needs MarkContentVersion.
+	// PeerRuns lists the runs that were in a write set with this one when it had ended.
 	PeerRuns []RunID
 	// ReadOnlyRun is the last of the read-only runs that have followed Run. They leave its log unchanged, so their successor
-	// finds End. It needs ReadOnlyRunVersion.
+	// finds End.
 	ReadOnlyRun RunID
 }
 

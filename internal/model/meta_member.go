@@ -22,7 +22,7 @@ type MetaMember struct {
 	Standby bool `yaml:"standby,omitempty" json:",omitempty"`
 }
 
-// MemberList is a committed configuration of the metadata service. It needs MembershipVersion. A sent one is immutable.
+// MemberList is a committed configuration of the metadata service. A sent one is immutable.
 type MemberList struct {
 	Epoch ServiceEpoch
 	// Index is that of the configuration's Raft entry.

@@ -99,24 +99,24 @@ type Record struct {
 	FormerRuns     RetiredList
 	// AwaitsArchive forbids the deletion of AcceptedBlocks unless the archive has answered the primary.
 	AwaitsArchive bool
-	// DiskProofs lists, oldest first, the seals that remote marks may yet refute. It needs MarkEvidenceVersion.
+	// DiskProofs lists, oldest first, the seals that remote marks may yet refute.
 	DiskProofs []DiskProof
 	// Adopted is the revision of the foreign record that a forced rebuild has kept for lack of another, or nil. A copy with that
-	// record is not foreign. It needs LineageVersion.
+	// record is not foreign.
 	Adopted *Revision
 	// OmittedBallots has, for each forced rebuild, the ballots between the record that it kept and its own. The history lacks
-	// their writes, and a copy whose record has one is foreign. It needs LineageVersion.
+	// their writes, and a copy whose record has one is foreign.
 	OmittedBallots BallotRanges
 	// ReportStart, if nonzero, is at or above the first decree of a suspended record's loss report: another branch may have
-	// acknowledged other writes from there on. It needs LineageVersion.
+	// acknowledged other writes from there on.
 	ReportStart Decree
-	// StagedKeySets counts the stored pages of a deletion that is not in Deletions yet, or is nil. It needs DeletionQueryVersion.
+	// StagedKeySets counts the stored pages of a deletion that is not in Deletions yet, or is nil.
 	StagedKeySets *PagedKeySets
-	// MissedSeals has at most one element for each copy outside the write set. It needs MissedSealVersion.
+	// MissedSeals has at most one element for each copy outside the write set.
 	MissedSeals []MissedSeal
-	// ReturnedEnds has Last of the newest contradictions with IsCovered, which the history has stored. It needs ReturnedWritesVersion.
+	// ReturnedEnds has Last of the newest contradictions with IsCovered, which the history has stored.
 	ReturnedEnds []Position
-	// ProvenEnds lists the newest ones, oldest first. It needs ProvenEndVersion.
+	// ProvenEnds lists the newest ones, oldest first.
 	ProvenEnds []ProvenEnd
 }
 

@@ -18,11 +18,10 @@ type LogHeader struct {
 	// ClusterTime accompanies Revision. It is the highest committed time that the node has seen.
 	ClusterTime ClusterTime
 	Committed   *CommittedPoint
-	// Backlog needs ArchiveBacklogVersion.
-	Backlog *BacklogHeader
-	// Lineage changes the node's lineage. It needs LineageVersion.
+	Backlog     *BacklogHeader
+	// Lineage changes the node's lineage.
 	Lineage *LineageUpdate
-	// Confirmed and Held accompany Revision from ConfirmedLogVersion. Confirmed is that of the newest confirmed assignment, and Held
+	// Confirmed and Held accompany Revision from LineageVersion on. Confirmed is that of the newest confirmed assignment, and Held
 	// the newest that the node has stored as a holder.
 	Confirmed, Held *Revision
 }

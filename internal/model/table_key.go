@@ -15,7 +15,7 @@ import (
 // The incarnation is the decree that created the owner's collection, or 0 for the outcome of a transaction, whose name is
 // its idempotency ID.
 
-// ReservedKeyPart occurs in no user's key that is written from TransactionVersion on. None of its proper prefixes is also a
+// ReservedKeyPart occurs in no user's key that is written from cluster version 5 on. None of its proper prefixes is also a
 // suffix, so its first occurrence in a table key is the one after the owner.
 const ReservedKeyPart = "\x00\x00\xfeSLVR\xf8"
 

@@ -23,7 +23,7 @@ const IdempotencyRetention = 24 * time.Hour
 // OutcomeHeaderSize is the number of bytes that precede the replies in a record of TypeOutcome.
 const OutcomeHeaderSize = 16
 
-// Transaction is commands on keys of one partition, which take effect together. It needs TransactionVersion.
+// Transaction is commands on keys of one partition, which take effect together.
 type Transaction struct {
 	// Commands holds the name and the arguments of each command.
 	Commands [][][]byte `msg:",zerocopy"`

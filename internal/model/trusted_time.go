@@ -12,7 +12,7 @@ import (
 const MaxFollowedStep = 3 * time.Second
 
 // TrustedTime is a reading of the wall clocks at an origin, continued without their later jumps. An origin is a confirmation, or the
-// start of a leader that has heard no TimeWitness. It needs ClockJumpVersion.
+// start of a leader that has heard no TimeWitness.
 type TrustedTime struct {
 	Time ClusterTime
 	// ConfirmationCount is the number of jumps that operators have confirmed, and Origin the ballot base of the origin's leader.

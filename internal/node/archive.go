@@ -132,7 +132,7 @@ func (n *Node) getArchiveStats() (stats *wire.ArchiveStats) {
 	}
 	isAssembler := func(r *replica.Replica) bool { return r.GetRole() == model.RoleAssembler }
 	// The report of a lost block has its own error of the archive.
-	if n.archive.readError != "" && slices.ContainsFunc(n.replicas, isAssembler) && n.identity.current.Definition.HasVersion(model.ArchiveReadErrorVersion) {
+	if n.archive.readError != "" && slices.ContainsFunc(n.replicas, isAssembler) {
 		stats = cmp.Or(stats, &wire.ArchiveStats{})
 		stats.ReadError = n.archive.readError
 	}

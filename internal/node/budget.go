@@ -112,9 +112,7 @@ func (n *Node) newRebuildReport(now time.Duration) *wire.RebuildReport {
 	// The leader admits copies by this figure, so it is never older than its heartbeat.
 	state.freeBytes, _ = n.options.FS.GetFreeBytes() // A disk that fails has no free space.
 	report.FreeBytes = state.freeBytes
-	if n.identity.current.Definition.HasVersion(model.SpaceLevelVersion) {
-		report.ReclaimableBytes = n.reserve.reclaimableBytes
-	}
+	report.ReclaimableBytes = n.reserve.reclaimableBytes
 	n.describeCopies(report, now, isMeasuring)
 	return report
 }

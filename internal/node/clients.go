@@ -3,7 +3,6 @@ package node
 import (
 	"fmt"
 
-	"github.com/pinecrest-freight/salvor/internal/kv/command"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
 	"github.com/pinecrest-freight/salvor/internal/node/responder"
@@ -56,8 +55,6 @@ func (n *Node) startRequest(caller replica.Caller, request *wire.Request, lacksL
 // admitRequest returns the refusal of a request that must not reach its replica, or a response with StatusOK.
 func (n *Node) admitRequest(r *replica.Replica, request *wire.Request, isolated bool) wire.Response {
 	switch err := validateRequest(request, n.identity.current.Definition); {
-	case err != nil && !n.GetDefinition().HasVersion(model.TransactionVersion) && isGroupOfKeys(request):
-		return wire.Response{Status: wire.StatusTryAgain, Detail: err.Error()}
 	case err != nil:
 		return wire.Response{Status: wire.StatusInvalid, Detail: err.Error()}
 	case r == nil || !n.isActive() || n.stopDeadline != 0:
@@ -67,17 +64,6 @@ func (n *Node) admitRequest(r *replica.Replica, request *wire.Request, isolated 
 	default:
 		return wire.Response{}
 	}
-}
-
-// isGroupOfKeys reports whether request is one plain command on several keys. A node sends those once it has heard of the
-// finalization, which this one may hear of later.
-func isGroupOfKeys(request *wire.Request) bool {
-	var sent model.Transaction
-	if !request.Operation.HasTransaction() || len(request.Value) > model.MaxTransactionSize || model.Decode(request.Value, &sent) != nil || len(sent.Commands) != 1 {
-		return false
-	}
-	spec, err := command.FindSpec(sent.Commands[0])
-	return err == nil && !spec.Operation.HasTransaction() && spec.KeyStep > 0 && len(sent.Commands[0]) > 2
 }
 
 // checkCapacity returns the refusal of new work for r, or a response with StatusOK.
@@ -120,15 +106,10 @@ func validateRequest(request *wire.Request, definition *model.Definition) error 
 		return fmt.Errorf("operation %d is no write, and has earlier attempts", request.Operation)
 	case isScan && (request.Limit < 1 || request.Limit > wire.MaxScanLimit):
 		return fmt.Errorf("scan limit %d is outside 1 to %d", request.Limit, wire.MaxScanLimit)
-	case request.Operation == wire.OperationExport && definition != nil && !definition.HasVersion(model.BulkVersion):
-		return fmt.Errorf("an export needs cluster version %d, and the cluster has version %d; run `salvor upgrade finalize`", model.BulkVersion, definition.Version)
 	case !request.Operation.HasKey():
 		return nil
 	case keyErr != nil:
 		return keyErr
-	case hasTransaction && definition != nil && !definition.HasVersion(model.TransactionVersion):
-		return fmt.Errorf("collections and transactions need cluster version %d, and the cluster has version %d; run `salvor upgrade finalize`",
-			model.TransactionVersion, definition.Version)
 	case hasTransaction && len(request.Value) > model.MaxTransactionSize:
 		return fmt.Errorf("transaction of %d bytes exceeds the limit of %d", len(request.Value), model.MaxTransactionSize)
 	case !hasTransaction && len(request.Value) > model.MaxValueSize:

@@ -14,7 +14,7 @@ import (
 // This file connects the commit pipeline to the replicas and to the driver.
 
 func (n *Node) newPipeline() *commit.Pipeline {
-	return commit.NewPipeline(&n.log, commit.Callbacks{RequestSync: n.requestSync, Release: n.releaseRecords})
+	return commit.NewPipeline(&n.log, commit.Callbacks{RequestSync: func() { n.driver.RequestSync() }, Release: n.releaseRecords})
 }
 
 func (h replicaHost) Append(r *replica.Replica, header *model.LogHeader, payload []byte) wal.LSN {
@@ -44,13 +44,6 @@ func (n *Node) appendRecord(header *model.LogHeader, payload []byte) wal.LSN {
 
 // runWhenDurable syncs every record appended so far, and then calls callback. That may be at once.
 func (n *Node) runWhenDurable(callback func()) { n.pipeline.RunWhenDurable(commit.SyncNow, callback) }
-
-func (n *Node) requestSync() {
-	// A node without a definition has logged no entry.
-	definition := n.GetDefinition()
-	n.log.SetFrameSync(definition != nil && !definition.HasVersion(model.OneSyncCommitVersion))
-	n.driver.RequestSync()
-}
 
 // SyncLog runs one group commit, off the event loop. It returns the last durable record, and whether
 // another call has work.

@@ -58,9 +58,7 @@ func (n *Node) countRefusals(refusals []wire.Refusals) {
 func (n *Node) describeCopies(report *wire.RebuildReport, now time.Duration, isMeasuring bool) {
 	state := &n.budget.copies
 	report.Zone = n.options.Zone
-	if n.identity.current.Definition.HasVersion(model.HostVersion) {
-		report.Host = n.options.HostName
-	}
+	report.Host = n.options.HostName
 	held := make([]model.PartitionID, 0, len(n.replicas))
 	for _, r := range n.replicas {
 		if r.GetLastDecree() > 0 {

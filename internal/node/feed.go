@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -34,7 +33,7 @@ type feedHost struct {
 func (h feedHost) HasLease() bool { return h.node.HasLease() }
 
 func (h feedHost) FindFeedReplica(partition model.PartitionID) *replica.Replica {
-	if n := h.node; n.isActive() && n.GetDefinition().HasVersion(model.FeedVersion) {
+	if n := h.node; n.isActive() {
 		return n.byPartition[partition]
 	}
 	return nil
@@ -42,11 +41,6 @@ func (h feedHost) FindFeedReplica(partition model.PartitionID) *replica.Replica 
 
 // HandleFeedRequest starts a consumer's poll, which gets one response.
 func (n *Node) HandleFeedRequest(connection uint64, request *wire.FeedRequest) {
-	if definition := n.GetDefinition(); n.isActive() && !definition.HasVersion(model.FeedVersion) {
-		n.driver.SendClient(connection, &wire.FeedResponse{Error: fmt.Sprintf(
-			"the feed needs cluster version %d, and the cluster has version %d; run `salvor upgrade finalize`", model.FeedVersion, definition.Version)})
-		return
-	}
 	n.extendFeedRetention()
 	n.feed.HandleRequest(connection, request, n.options.PartitionCount)
 }
@@ -55,10 +49,8 @@ func (n *Node) HandleFeedRequest(connection uint64, request *wire.FeedRequest) {
 func (n *Node) HandleClientClose(connection uint64) { n.feed.CloseSession(connection) }
 
 func (n *Node) extendFeedRetention() {
-	if n.GetDefinition().HasVersion(model.FeedVersion) {
-		n.feed.retainsUntil = n.driver.Now() + feedIdleTimeout
-		n.logFeedStart()
-	}
+	n.feed.retainsUntil = n.driver.Now() + feedIdleTimeout
+	n.logFeedStart()
 }
 
 func (n *Node) logFeedStart() {

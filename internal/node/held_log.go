@@ -78,5 +78,5 @@ func (n *Node) handleHoldRequest(request *wire.HoldRequest) {
 
 // mayHoldLog reports whether the leader may choose this run as a holder.
 func (n *Node) mayHoldLog() bool {
-	return n.env.Identity.Definition.HasVersion(model.ConfirmedLogVersion) && !n.IsReadOnly() && !n.identity.isUnconfirmed
+	return n.env.Identity.Definition != nil && !n.IsReadOnly() && !n.identity.isUnconfirmed
 }

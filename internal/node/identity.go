@@ -87,10 +87,8 @@ func deriveIdentity(stored, logged *model.Identity, options *Options, replay wal
 		runs := append(slices.Clip(stored.EarlierRuns), stored.LastRun)
 		identity.EarlierRuns = runs[max(0, len(runs)-model.MaxEarlierRunCount):]
 	}
-	if identity.LastRun != 0 && identity.Definition.HasVersion(model.EpochRunsVersion) {
+	if identity.LastRun != 0 {
 		identity.EpochRuns = addEpochRuns(stored.EpochRuns, &identity)
-	}
-	if identity.LastRun != 0 && identity.Definition.HasVersion(model.IntactForeignDiskVersion) {
 		identity.RunEnds = addRunEnd(stored)
 	}
 	if isShort && expected.IsEndKnown {

@@ -31,7 +31,7 @@ func (h markHost) ListReplicas(scope model.MarkScope) []*replica.Replica {
 
 // addKeyToMarks follows the record of an entry that the node has assigned. Without an archive, the loss of every copy is that of every key.
 func (n *Node) addKeyToMarks(header *model.EntryHeader) {
-	if definition := n.GetDefinition(); definition.HasVersion(model.MarkContentVersion) && definition.Settings.Archive != "" {
+	if definition := n.GetDefinition(); definition != nil && definition.Settings.Archive != "" {
 		n.marks.AddKeys(header.Partition, &header.Entry)
 	}
 }

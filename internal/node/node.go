@@ -297,7 +297,7 @@ func (n *Node) Flush() {
 func (n *Node) exitRun(err error) {
 	if !n.exited {
 		n.exited = true
-		if err != nil && n.GetDefinition().HasVersion(model.ExitReportVersion) {
+		if err != nil {
 			n.driver.SendMeta(&wire.ExitReport{Run: n.identity.current.Run, Error: err.Error()})
 		}
 		n.driver.Exit(err)

@@ -126,8 +126,7 @@ func (n *Node) isRecorded(found *model.Contradiction) bool {
 func (n *Node) findUnreportedPartitions() map[model.PartitionID]bool {
 	partitions := make(map[model.PartitionID]bool)
 	for _, known := range n.quarantine.notices.notices {
-		if found := known.Contradiction; found != nil && !found.IsCovered && !n.isRecorded(found) &&
-			n.env.Identity.Definition.HasVersion(model.ReturnedWritesVersion) {
+		if found := known.Contradiction; found != nil && !found.IsCovered && !n.isRecorded(found) {
 			partitions[found.Partition] = true
 		}
 	}

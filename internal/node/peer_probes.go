@@ -70,7 +70,7 @@ func (n *Node) WatchPeer(peer model.NodeID) {
 
 // WatchPrimary is WatchPeer for a forwarded request. While the node is impaired, the leader may give its clients another primary.
 func (n *Node) WatchPrimary(peer model.NodeID) {
-	if n.WatchPeer(peer); n.isImpaired() && n.GetDefinition().HasVersion(model.UnforwardedVersion) {
+	if n.WatchPeer(peer); n.isImpaired() {
 		n.health.report.Unforwarded = insertNode(n.health.report.Unforwarded, peer)
 	}
 }

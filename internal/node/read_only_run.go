@@ -48,7 +48,7 @@ func (n *Node) startReadOnlyRun(found *diskFindings, protection *protectedFS) {
 	current.LastRun, current.Generation, current.LastRunEnd = intact.LastRun, intact.Generation, 0
 	current.ShortRun, current.ShortLSN = intact.ShortRun, intact.ShortLSN
 	current.EarlierRuns, current.EpochRuns, current.RunEnds = intact.EarlierRuns, intact.EpochRuns, intact.RunEnds
-	current.IsReadOnly = current.Definition.HasVersion(model.ReadOnlyRunVersion)
+	current.IsReadOnly = true
 }
 
 // getIdentityToStore returns the current identity, in a read-only run with the intact log's state.

@@ -119,9 +119,6 @@ func (n *Node) sendRegistration() {
 	}
 	request.Address.Run, request.LastRunEnd, request.IsReadOnly = identity.Run, identity.LastRunEnd, identity.IsReadOnly
 	request.ShortRun, request.ShortLSN = identity.ShortRun, identity.ShortLSN
-	if n.IsReadOnly() && !request.IsReadOnly && !request.Stored && identity.Definition.HasVersion(model.RunEndBoundVersion) {
-		request.MinLastRunEnd = n.files.readOnly.intact.LastLSN
-	}
 	n.driver.SendMeta(request)
 }
 

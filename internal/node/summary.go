@@ -2,7 +2,7 @@ package node
 
 import (
 	"cmp"
-	"github.com/pinecrest-freight/salvor/internal/model"
+
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -26,12 +26,9 @@ func (n *Node) getStats() wire.NodeStats {
 		DiskUnusable: n.isDiskUnusable(), Alarms: n.listAlarms(), Archive: n.getArchiveStats(),
 	}
 	if n.files.syncedDefinition != nil {
-		stats.UsesReserve = n.reserve.isInUse
-		if n.files.syncedDefinition.HasVersion(model.LoneReserveVersion) {
-			stats.ReserveLevel = n.reserve.level
-		}
+		stats.UsesReserve, stats.ReserveLevel = n.reserve.isInUse, n.reserve.level
 	}
-	if applied := n.identity.current.Definition; applied.HasVersion(model.SyncedDefinitionVersion) {
+	if applied := n.identity.current.Definition; applied != nil {
 		stats.HasUnsyncedDefinition = cmp.Or(n.files.syncedDefinition, n.identity.stored.Definition).GetRevision() != applied.Revision
 	}
 	if err := n.getLocalError(); err != nil {

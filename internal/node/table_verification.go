@@ -27,9 +27,7 @@ func (n *Node) tickTableVerifier() {
 
 // addTableVerification completes the evidence of r for a loss report.
 func (n *Node) addTableVerification(evidence *model.Evidence, r *replica.Replica) {
-	if n.GetDefinition().HasVersion(model.TableVerificationVersion) {
-		evidence.Tables = n.getTableVerifier().GetProgress(r.GetPartition())
-	}
+	evidence.Tables = n.getTableVerifier().GetProgress(r.GetPartition())
 }
 
 // mayServeTables reports whether reads use the tables of r, or may after a recovery. Any other copy may be stale, and no peer

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -12,7 +11,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
-	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -42,9 +40,9 @@ func (m *monitor) serveRevoke(writer http.ResponseWriter, httpRequest *http.Requ
 		return
 	}
 	if err = m.checkRevocation(request.Revocation); err == nil {
-		revocation := wire.Revocation{Subject: request.Revocation.Subject, IssuedThrough: request.Revocation.IssuedThrough}
-		if m.readDefinition().HasVersion(model.SignedRevocationVersion) {
-			revocation.Author, revocation.Signature = credentials.EncodeAuthor(httpRequest.TLS.VerifiedChains[0][0]), request.Revocation.Signature
+		revocation := wire.Revocation{
+			Subject: request.Revocation.Subject, IssuedThrough: request.Revocation.IssuedThrough,
+			Author: credentials.EncodeAuthor(httpRequest.TLS.VerifiedChains[0][0]), Signature: request.Revocation.Signature,
 		}
 		m.credential.ApplyOperatorRevocation(revocation)
 		m.keeper.process.Logger.Info("revoked", "subject", request.Revocation.Subject, "operator", request.Operator)
@@ -63,18 +61,6 @@ func (m *monitor) readDefinition() (definition *model.Definition) {
 		m.loop.run(func() { definition = m.server.getDefinition() })
 	}
 	return definition
-}
-
-// applyUnsignedRevocations lets one node spread a revocation while the cluster's version permits no signature, until ctx ends.
-func (m *monitor) applyUnsignedRevocations(ctx context.Context) {
-	for sleep.ForDuration(ctx, credentials.ReloadInterval) == nil {
-		if !m.credential.HasUnprovenRevocations() {
-			continue
-		}
-		if definition := m.readDefinition(); definition != nil && !definition.HasVersion(model.SignedRevocationVersion) {
-			m.credential.ApplyUnprovenRevocations()
-		}
-	}
 }
 
 func (m *monitor) checkRevocation(revocation wire.Revocation) error {

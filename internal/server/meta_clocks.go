@@ -24,7 +24,7 @@ func (s *metaServer) pollMemberClock(ctx context.Context, name string) {
 		s.loop.run(func() {
 			leader := s.service.GetLeader()
 			isNeeded = leader != nil && (leader.NeedsMemberClocks() || leader.NeedsMemberWitness(name))
-			hasTrustedTime = s.service.GetState().Definition.HasVersion(model.ClockJumpVersion)
+			hasTrustedTime = s.service.GetState().Definition != nil
 		})
 		if !isNeeded {
 			if hasTrustedTime && name != s.name && name == s.member.GetLeader() && clock.Now() >= nextReadAt {

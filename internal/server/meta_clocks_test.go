@@ -35,7 +35,7 @@ func TestFollowerLearnsTheTrustedTimeOfTheLeader(t *testing.T) {
 			directory: discovery.NewDirectory(cluster, nil),
 		}
 		s.service, s.loop.flush, servers = meta.NewService(s, cluster, logger), func() {}, append(servers, s)
-		s.service.GetState().Definition = &model.Definition{Version: model.ClockJumpVersion, Settings: cluster.Settings}
+		s.service.GetState().Definition = &model.Definition{Version: model.MaxClusterVersion, Settings: cluster.Settings}
 		for s.service.ContinueTrustedTime() == nil {
 			s.service.AcceptTrustedTime(&model.TrustedTime{Time: 1, FloorLead: time.Duration(index)}, s.Now())
 		}

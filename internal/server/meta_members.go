@@ -54,7 +54,7 @@ func (s *metaServer) broadcastMemberList(list *model.MemberList) {
 func (s *metaServer) updateMembershipPolicy() {
 	state := s.service.GetState()
 	var replaceAfter time.Duration
-	if state.Definition.HasVersion(model.MembershipVersion) {
+	if state.Definition != nil {
 		replaceAfter = state.Definition.Settings.ReplaceAfter
 	}
 	s.member.SetReplaceAfter(replaceAfter)
@@ -101,8 +101,8 @@ func (s *metaServer) followAdmission(term uint64, member config.Meta) (isComplet
 
 // changeMembers runs change off the loop, and then done on it.
 func (s *metaServer) changeMembers(done func(api.MemberChange, error), change func(term uint64) (isComplete bool, err error)) {
-	if definition := s.service.GetState().Definition; !definition.HasVersion(model.MembershipVersion) {
-		done(api.MemberChange{}, fmt.Errorf("the members can change from cluster version %d on; run `salvor upgrade finalize` first", model.MembershipVersion))
+	if s.service.GetState().Definition == nil {
+		done(api.MemberChange{}, errors.New("the members can change only after `salvor bootstrap`"))
 		return
 	}
 	s.updateMembershipPolicy()

@@ -56,7 +56,6 @@ func (p *Process) startMonitor(server monitoredServer, loop eventRunner, exitOnE
 		m.keeper = newCredentialKeeper(p)
 		go m.keeper.maintainCredential(ctx)
 		go m.keeper.maintainConnections(ctx)
-		go m.applyUnsignedRevocations(ctx)
 		mux.HandleFunc("POST "+api.PathRevocations, m.serveRevocations)
 		mux.HandleFunc("POST "+api.PathReauthenticate, m.serveReauthentication)
 		mux.HandleFunc("POST "+admin.PathCredentials, m.serveCredentialReport)

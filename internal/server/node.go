@@ -149,8 +149,7 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 
 	monitor.replayed.Store(true)
 	respServer.SetLocalNode(s)
-	// A definition with an earlier version may predate the finalization of an upgrade.
-	if stored := s.node.GetDefinition(); stored != nil && stored.HasVersion(model.TransactionVersion) {
+	if stored := s.node.GetDefinition(); stored != nil {
 		respServer.SetDefinition(stored)
 		endDefinitionWait()
 	}

@@ -12,11 +12,11 @@ type ArchiveStats struct {
 	Error string
 	// WrittenBytes counts the keys and values of the archived entries.
 	RequestCount, UploadedBytes, WrittenBytes int64
-	// ReadError is a lasting failure to read the archive or the source of a restore. It needs model.ArchiveReadErrorVersion.
+	// ReadError is a lasting failure to read the archive or the source of a restore.
 	ReadError string
 }
 
-// ArchiveProgress asks a server for the cursors of the Requested partitions, or answers that. It needs model.ArchiveBacklogVersion.
+// ArchiveProgress asks a server for the cursors of the Requested partitions, or answers that.
 type ArchiveProgress struct {
 	Requested []model.PartitionID
 	Cursors   []ArchiveCursor
@@ -28,7 +28,7 @@ type ArchiveCursor struct {
 	Start, Stored model.Position
 }
 
-// SealedEnds asks a node to archive that partitions had no later entry at the wall time Time. It needs model.SealedEndsVersion.
+// SealedEnds asks a node to archive that partitions had no later entry at the wall time Time.
 type SealedEnds struct {
 	Time int64
 	Ends []model.SealedEnd

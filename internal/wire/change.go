@@ -48,7 +48,7 @@ type ChangeRequest struct {
 	// Page is the first page of Deletion.Paged that the record does not count, or nil.
 	Page *model.KeySetPage
 	// IsExpired is set for a ChangeDeletion that has waited since its last attempt, so that a copy with the blocks may have returned.
-	// A leader that first receives it so issues a new ballot, whose primary repeats that attempt. It needs model.ExpiredDeletionVersion.
+	// A leader that first receives it so issues a new ballot, whose primary repeats that attempt.
 	IsExpired bool
 	// HasRepairedBlock is set for a ChangeDeletion of a block that the primary no longer lacks. It expires the request at any step.
 	HasRepairedBlock bool

@@ -31,7 +31,7 @@ const (
 	OperationTransaction
 	// OperationQuery is OperationTransaction for commands that only read.
 	OperationQuery
-	// OperationExport reads a page of a snapshot of Partition. Value is an ExportQuery. It needs model.BulkVersion.
+	// OperationExport reads a page of a snapshot of Partition. Value is an ExportQuery.
 	OperationExport
 )
 
@@ -100,8 +100,7 @@ type Request struct {
 	Retry *model.Retry
 	// Options is nil for a plain request.
 	Options *Options
-	// TimeoutMilliseconds is how much longer the client awaits the outcome of a write, or 0 if it does not tell. It needs a node
-	// whose program supports model.WriteTimeoutVersion.
+	// TimeoutMilliseconds is how much longer the client awaits the outcome of a write, or 0 if it does not tell.
 	TimeoutMilliseconds uint32
 }
 

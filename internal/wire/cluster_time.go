@@ -31,11 +31,11 @@ type TimeAssignment struct {
 	// back. A time to live starts that much later.
 	Lag           model.ClusterTime
 	FormerTrusted model.RetiredNumber
-	// RefusesTimeToLive is set while such a jump could lengthen a time to live by too much, or shorten it. It needs model.ClockJumpVersion.
+	// RefusesTimeToLive is set while such a jump could lengthen a time to live by too much, or shorten it.
 	RefusesTimeToLive bool
 	// Disputed is the milliseconds by which such a jump puts Current ahead of what the leader would commit. While Current is 0, it is the most
-	// by which one may put the node's entries ahead. It needs model.ClockJumpVersion.
+	// by which one may put the node's entries ahead.
 	Disputed model.ClusterTime
-	// Trusted is the time without unconfirmed jumps of the wall clocks, or nil until the leader has the node's own. It needs model.ClockJumpVersion.
+	// Trusted is the time without unconfirmed jumps of the wall clocks, or nil until the leader has the node's own.
 	Trusted *model.TrustedTime
 }

@@ -4,8 +4,7 @@ import "github.com/pinecrest-freight/salvor/internal/model"
 
 //msgp:vartuple DeletionQuery DeletionReply
 
-// DeletionQuery asks the metadata leader for a deletion that the record has summarized, or whose key sets it has dropped. It needs
-// model.DeletionQueryVersion.
+// DeletionQuery asks the metadata leader for a deletion that the record has summarized, or whose key sets it has dropped.
 type DeletionQuery struct {
 	Partition model.PartitionID
 	Sequence  uint64

@@ -4,7 +4,7 @@ import "github.com/pinecrest-freight/salvor/internal/model"
 
 //msgp:vartuple ExitReport
 
-// ExitReport tells the metadata leader which error ends a run. It needs model.ExitReportVersion.
+// ExitReport tells the metadata leader which error ends a run.
 type ExitReport struct {
 	Run   model.RunID
 	Error string

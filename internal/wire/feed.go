@@ -5,7 +5,7 @@ import "github.com/pinecrest-freight/salvor/internal/model"
 //msgp:vartuple FeedPosition FeedSubscription FeedRequest FeedElement FeedChange FeedNotice FeedShortage FeedResult FeedResponse
 //msgp:replace model.ValueType with:uint8
 
-// The messages of this file need model.FeedVersion. They use a client connection of their own.
+// The messages of this file use a client connection of their own.
 
 // FeedPosition is what a consumer has received of one partition. The zero FeedPosition precedes the first entry.
 type FeedPosition struct {

@@ -59,7 +59,7 @@ type HealthReport struct {
 	// Absences and AbsencesAt are those of the newest HealthCheck. A new leader adopts the newest that any node reports.
 	Absences   []PeerDelay
 	AbsencesAt AbsenceStamp
-	// Unforwarded lists the peers for which a forwarded request of a client is overdue. It needs model.UnforwardedVersion.
+	// Unforwarded lists the peers for which a forwarded request of a client is overdue.
 	Unforwarded []model.NodeID
 }
 
@@ -69,7 +69,7 @@ type HealthCheck struct {
 	Impairment Impairment
 	// Peers lists nodes to probe besides those that share a partition with the node.
 	Peers []model.NodeID
-	// Absences has how long each node has been down, impaired or without disk space. It needs model.AbsenceVersion.
+	// Absences has how long each node has been down, impaired or without disk space.
 	Absences []PeerDelay
 	// AbsencesAt is zero unless Absences is complete, which it may be while empty.
 	AbsencesAt AbsenceStamp

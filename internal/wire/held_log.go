@@ -2,8 +2,6 @@ package wire
 
 import "github.com/pinecrest-freight/salvor/internal/model"
 
-// The messages in this file need model.ConfirmedLogVersion.
-
 //msgp:vartuple HoldRequest HoldReply HeldLogRequest HeldLogReply HeldLogListing
 
 // HoldRequest asks one run of a node to sync a part of the metadata log.
@@ -18,7 +16,7 @@ type HoldRequest struct {
 	// Entries is consecutive.
 	Entries []model.HeldEntry
 	Chunk   *model.SnapshotChunk
-	// Origin is model.Definition.Origin. It needs model.HeldLogOwnerVersion.
+	// Origin is model.Definition.Origin.
 	Origin uint64
 }
 

@@ -9,7 +9,7 @@ import (
 //msgp:vartuple HolderPing
 
 // HolderPing tests whether a mark holder still accepts Grant. The holder returns it with IsEcho if its run is HolderRun, and it
-// has not fenced the grant. It needs model.HolderPingVersion.
+// has not fenced the grant.
 type HolderPing struct {
 	Grant     model.GrantID
 	HolderRun model.RunID

@@ -4,7 +4,7 @@ import "github.com/pinecrest-freight/salvor/internal/model"
 
 //msgp:vartuple MarkSurvey MarkSurveyItem MarkSurveyReply MarkedPartition
 
-// MarkSurvey asks one run of a holder what its marks tell about partitions without a proof. It needs model.MarkContentVersion.
+// MarkSurvey asks one run of a holder what its marks tell about partitions without a proof.
 type MarkSurvey struct {
 	ID  uint64
 	Run model.RunID

@@ -21,14 +21,14 @@ type MarkAssignment struct {
 	Holders []model.MarkHolder
 	// Queries asks for the marks of ended runs. The node accepts no further mark of these grants.
 	Queries []model.GrantID
-	// Held, unless it is nil, replaces the grants whose marks the node must keep. It needs model.MarkEvidenceVersion.
+	// Held, unless it is nil, replaces the grants whose marks the node must keep.
 	Held *GrantList
 }
 
 // GrantList is every recorded grant of one holder.
 type GrantList struct {
 	Grants []model.GrantID
-	// KeyGrants lists those whose runs are in a write set, so that a loss report may need their keys. It needs model.MarkContentVersion.
+	// KeyGrants lists those whose runs are in a write set, so that a loss report may need their keys.
 	KeyGrants []model.GrantID
 }
 
@@ -40,7 +40,7 @@ type MarkReport struct {
 	Suspects []model.GrantID
 	// Answers has one mark for each query.
 	Answers []model.RemoteMark
-	// WitnessedSeals is sent once. It needs model.LateWitnessVersion.
+	// WitnessedSeals is sent once.
 	WitnessedSeals []WitnessedSeal
 }
 

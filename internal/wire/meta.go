@@ -53,7 +53,7 @@ type Heartbeat struct {
 	Time      TimeReport
 	// Disk is as in Register.
 	Disk *model.DiskRevisions
-	// HasLostHeldData asks for a HoldRequest. It needs model.ConfirmedLogVersion.
+	// HasLostHeldData asks for a HoldRequest.
 	HasLostHeldData bool
 }
 
@@ -83,14 +83,14 @@ type Assignment struct {
 	FullNodes []model.NodeID
 	// IsMassRecovery asks the node to defer the disk work that nothing awaits.
 	IsMassRecovery bool
-	// Lineage is nil unless the node lacks a leadership or a ballot of the lineage. It needs model.LineageVersion.
+	// Lineage is nil unless the node lacks a leadership or a ballot of the lineage.
 	Lineage *model.LineageUpdate
-	// IsUnconfirmed is set while too few nodes hold the entry at Revision. It needs model.ConfirmedLogVersion.
+	// IsUnconfirmed is set while too few nodes hold the entry at Revision.
 	IsUnconfirmed bool
-	// DownNodes, which is sorted, lists the nodes that have a copy and count as down. It needs model.AwaitedCopyVersion.
+	// DownNodes, which is sorted, lists the nodes that have a copy and count as down.
 	DownNodes []model.NodeID
 	// LoneFullNodes, which is sorted, lists the other nodes that are at ReserveNeeded or above. Only their write sets of two accept no new
-	// value. It needs model.LoneReserveVersion.
+	// value.
 	LoneFullNodes []model.NodeID
 }
 
@@ -109,7 +109,7 @@ type Fence struct {
 	Items  []FenceItem
 	// Epoch is the leader's service epoch.
 	Epoch model.ServiceEpoch
-	// ProbedPeers, in a survey without items, asks for a round trip to each of these nodes. It needs model.LinkCheckVersion.
+	// ProbedPeers, in a survey without items, asks for a round trip to each of these nodes.
 	ProbedPeers []model.NodeID
 	// ProbedMembers asks the same for these metadata members, instead of ProbedPeers.
 	ProbedMembers []string

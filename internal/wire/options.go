@@ -44,7 +44,6 @@ const (
 	// VerdictWrongType accompanies StatusInvalid if the request needs the value of a string, and the key is a collection.
 	VerdictWrongType
 	// VerdictInherited answers ConditionUnchanged if the later writes of the key may have kept a value or an expiry from before them.
-	// It needs model.AnnotationVersion.
 	VerdictInherited
 )
 
@@ -71,7 +70,7 @@ type Options struct {
 	Expiry     int64
 	// ReturnsValue asks for the value that the key had before the write, whether or not that is applied.
 	ReturnsValue bool
-	// ReturnedSizeLimit, unless 0, bounds that value in bytes. It needs model.ReturnedSizeLimitVersion.
+	// ReturnedSizeLimit, unless 0, bounds that value in bytes.
 	ReturnedSizeLimit int
 }
 

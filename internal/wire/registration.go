@@ -42,8 +42,8 @@ type Register struct {
 	Disk *model.DiskRevisions
 	// ForeignRevision, which the metadata leader sets, is Disk.Newest if that is outside its lineage.
 	ForeignRevision *model.Revision
-	// MinLastRunEnd replaces LastRunEnd in a read-only run, which cannot see the end of its log. The run's identity stores it, so a
-	// later start whose log ends before it gets a new generation. It needs model.RunEndBoundVersion, and is 0 with IsReadOnly.
+	// MinLastRunEnd is only in the stored requests of cluster version 4. It replaced LastRunEnd in a read-only run, which cannot see the
+	// end of its log.
 	MinLastRunEnd uint64
 	// IsReadOnly is as in model.Identity.
 	IsReadOnly bool

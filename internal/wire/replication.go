@@ -51,11 +51,11 @@ type Ack struct {
 	Flush bool
 	// LowSpace asks that no merge is delayed.
 	LowSpace bool
-	// SpaceLevel is the sender's mergequeue.Space, or 0. It needs model.SpaceLevelVersion.
+	// SpaceLevel is the sender's mergequeue.Space, or 0.
 	SpaceLevel uint8
-	// FreeBytes is the free space of the sender's disk, or 0 if that is unknown. It needs model.SpaceLevelVersion.
+	// FreeBytes is the free space of the sender's disk, or 0 if that is unknown.
 	FreeBytes int64
-	// Declined is the ID of an offer for which the sender has no space, or 0. It needs model.SpaceLevelVersion.
+	// Declined is the ID of an offer for which the sender has no space, or 0.
 	Declined uint64
 }
 
@@ -65,7 +65,7 @@ type EntryRequest struct {
 	Epoch     model.Epoch
 	After     model.Decree
 	Through   model.Decree
-	// ID is nonzero in a salvage, from model.DonationCandidateVersion on. Candidate then selects one of the donor's checkpoints
+	// ID is nonzero in a salvage. Candidate then selects one of the donor's checkpoints
 	// that reach Through, oldest first.
 	ID        uint64
 	Candidate int

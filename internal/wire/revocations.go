@@ -8,8 +8,7 @@ type Revocation struct {
 	Subject string `json:"subject"`
 	// IssuedThrough is the latest issue time of a refused certificate, in Unix nanoseconds.
 	IssuedThrough int64 `json:"issued_through"`
-	// Author is the operator's certificate, and Signature that of its key over the fields above, both in base64. They and
-	// AppliedAt need model.SignedRevocationVersion.
+	// Author is the operator's certificate, and Signature that of its key over the fields above, both in base64.
 	Author    string `json:"author,omitempty"`
 	Signature string `json:"signature,omitempty"`
 	// AppliedAt is when the holder of this copy applied it, in Unix nanoseconds. It is 0 without an Author.

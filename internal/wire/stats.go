@@ -28,9 +28,9 @@ type NodeStats struct {
 	UsesReserve bool
 	// CredentialFailure tells why the node cannot reload its credentials or store a revocation.
 	CredentialFailure string
-	// HasUnsyncedDefinition is set while the disk lacks the definition that the run has applied. It needs model.SyncedDefinitionVersion.
+	// HasUnsyncedDefinition is set while the disk lacks the definition that the run has applied.
 	HasUnsyncedDefinition bool
-	// ReserveLevel is the highest since UsesReserve began. It needs model.LoneReserveVersion.
+	// ReserveLevel is the highest since UsesReserve began.
 	ReserveLevel uint8
 }
 
@@ -87,9 +87,9 @@ type RebuildReport struct {
 	PartialCopies []PartialCopy
 	// WriteRates covers the partitions of which the node is the lone reader, about once a second.
 	WriteRates []WriteRate
-	// Host is that of the node's line in its cluster file. It needs model.HostVersion.
+	// Host is that of the node's line in its cluster file.
 	Host string
-	// ReclaimableBytes is the part of the tables that counts as free space, since merges will free it. It needs model.SpaceLevelVersion.
+	// ReclaimableBytes is the part of the tables that counts as free space, since merges will free it.
 	ReclaimableBytes int64
 }
 

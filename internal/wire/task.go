@@ -27,17 +27,17 @@ const (
 	TaskSyncArchive
 	// TaskReadArchive returns the archive's evidence for Record.
 	TaskReadArchive
-	// TaskReadLineage returns the node's lineage. A node answers it before it is registered. It needs model.LineageVersion.
+	// TaskReadLineage returns the node's lineage. A node answers it before it is registered.
 	TaskReadLineage
 	// TaskReadArchivedLineages returns the lineages in the archive. A node answers it before it is registered, if it supports
 	// model.LineageVersion.
 	TaskReadArchivedLineages
 	// TaskFindArchive returns, as Contents, an archive of the node's cluster ID in the store whose URL is Name. A node answers it
-	// before it is registered. It needs model.PendingRestoreVersion.
+	// before it is registered.
 	TaskFindArchive
-	// TaskPutNonce stores a new object in the node's archive, and returns its name as Contents. It needs model.MountCheckVersion.
+	// TaskPutNonce stores a new object in the node's archive, and returns its name as Contents.
 	TaskPutNonce
-	// TaskFindNonce returns Name as Contents if the node's archive has that object. It needs model.MountCheckVersion.
+	// TaskFindNonce returns Name as Contents if the node's archive has that object.
 	TaskFindNonce
 	// TaskWithdrawEpoch undoes the TaskDumpRecords with the same Epoch, whose rebuild is refused. A node answers it before it is
 	// registered. An earlier program ignores it, or answers with an error.
@@ -97,7 +97,7 @@ type QuarantineItem struct {
 	CheckpointDecree model.Decree
 	// ErasedBelow is that of the checkpoint.
 	ErasedBelow model.Decree
-	// IsUnreported is set while the node has a contradiction of Partition that the record lacks. It needs model.ReturnedWritesVersion.
+	// IsUnreported is set while the node has a contradiction of Partition that the record lacks.
 	IsUnreported bool
 }
 

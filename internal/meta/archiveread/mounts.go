@@ -37,7 +37,7 @@ type mountMonitor struct {
 
 // NeedsMountCheck reports whether CheckMounts applies to the cluster's archive.
 func (c *Coordinator) NeedsMountCheck() bool {
-	return c.GetDefinition().HasVersion(model.MountCheckVersion) && c.GetDefinition().Settings.Archive.DependsOnNode()
+	return c.GetDefinition().Settings.Archive.DependsOnNode()
 }
 
 // TickMountCheck keeps the result of ListMountConditions current.

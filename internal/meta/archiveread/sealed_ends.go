@@ -18,7 +18,7 @@ const (
 // would not show that: the next server may have missed the store.
 func (c *Coordinator) TickSealedEnds() {
 	if c.Now() < c.nextSealedEndsAt || c.IsHalted() || c.partitions.GetStateCounts()[wire.StateHealthy] == c.partitions.GetCount() ||
-		c.GetDefinition().Settings.Archive == "" || !c.GetDefinition().HasVersion(model.SealedEndsVersion) {
+		c.GetDefinition().Settings.Archive == "" {
 		return
 	}
 	c.nextSealedEndsAt = c.Now() + sealedEndsInterval

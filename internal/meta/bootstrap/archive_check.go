@@ -23,7 +23,7 @@ type archiveSurvey struct {
 }
 
 func (b *Bootstrapper) newArchiveSurvey(file *config.Cluster, options api.BootstrapOptions) archiveSurvey {
-	if file.Settings.Archive == "" || options.IgnoresArchive || options.AwaitsRestore || b.registry.GetCommonMemberVersion() < model.PendingRestoreVersion {
+	if file.Settings.Archive == "" || options.IgnoresArchive || options.AwaitsRestore {
 		return archiveSurvey{}
 	}
 	return archiveSurvey{id: b.operations.NewReplyID(), url: file.Settings.Archive, replies: map[string]*wire.TaskReply{}}
@@ -63,13 +63,6 @@ func (s *archiveSurvey) checkAbsent(file *config.Cluster) error {
 	if failure := s.findReadFailure(file); failure != "" {
 		return fmt.Errorf("nothing was stored, because it is unknown whether %s has an archive of this cluster, which would need `salvor restore`: %s. "+
 			"Repair the nodes' access to the store, or pass --ignore-archive", s.url, failure)
-	}
-	return nil
-}
-
-func (b *Bootstrapper) checkRestoreSupport(options api.BootstrapOptions) error {
-	if options.AwaitsRestore && b.registry.GetCommonMemberVersion() < model.PendingRestoreVersion {
-		return fmt.Errorf("a restore into a new cluster needs cluster version %d, which a metadata member's program lacks; upgrade it", model.PendingRestoreVersion)
 	}
 	return nil
 }

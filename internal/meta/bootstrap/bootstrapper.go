@@ -77,7 +77,7 @@ func (b *Bootstrapper) BootstrapWithOptions(file *config.Cluster, options api.Bo
 		b.waitForPartitions(file, options, done)
 		return
 	}
-	if err := cmp.Or(compareFiles(b.File, file), b.checkKeyHash(file.KeyHash), b.checkRestoreSupport(options)); err != nil {
+	if err := compareFiles(b.File, file); err != nil {
 		done(api.Bootstrap{}, err)
 		return
 	}
@@ -119,13 +119,6 @@ func compareFiles(leaderFile, operatorFile *config.Cluster) error {
 		} else if _, found := operatorFile.FindNode(node.Name); !found {
 			return fmt.Errorf("the cluster file of the metadata leader has node %s, and this one does not", node.Name)
 		}
-	}
-	return nil
-}
-
-func (b *Bootstrapper) checkKeyHash(hash model.KeyHash) error {
-	if hash != model.KeyHashCRC32 && b.registry.GetCommonMemberVersion() < model.KeyHashVersion {
-		return fmt.Errorf("key_hash %s needs cluster version %d, which a metadata member's program lacks; upgrade it", hash, model.KeyHashVersion)
 	}
 	return nil
 }

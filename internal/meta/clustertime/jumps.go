@@ -68,7 +68,7 @@ func (k *Keeper) isTimeDisputed() bool {
 // maybeStoreTrustedTime proposes the trusted time if the last proposal would mislead a leader that hears no witness.
 func (k *Keeper) maybeStoreTrustedTime() {
 	isProposed := slices.ContainsFunc(k.proposals.ListInFlight(), func(command *metastate.Command) bool { return command.TrustedTime != nil })
-	if isProposed || k.proposals.Next.Rebuild != nil || !k.trusted.isStarted || !k.GetDefinition().HasVersion(model.ClockJumpVersion) || k.IsHalted() {
+	if isProposed || k.proposals.Next.Rebuild != nil || !k.trusted.isStarted || !k.HasSupportedDefinition() || k.IsHalted() {
 		return
 	}
 	present, stored, jump := k.trusted.getTrustedTime(k.Now()), cmp.Or(k.State.TrustedTime, &model.TrustedTime{}), k.trusted.getJump()
@@ -96,7 +96,7 @@ func (k *Keeper) getLaterTime() model.ClusterTime {
 
 // GetTrustedTime returns the present trusted time, or nil if no other process may have it yet.
 func (k *Keeper) GetTrustedTime() *model.TrustedTime {
-	if !k.trusted.isStarted || !k.GetDefinition().HasVersion(model.ClockJumpVersion) {
+	if !k.trusted.isStarted || !k.HasSupportedDefinition() {
 		return nil
 	}
 	return k.trusted.getTrustedTime(k.Now())
@@ -106,21 +106,16 @@ func (k *Keeper) GetTrustedTime() *model.TrustedTime {
 func (k *Keeper) addTrustedTime(assignment *wire.TimeAssignment, node model.NodeID) {
 	earlier, later := k.getEarlierTime(), k.getLaterTime()
 	assignment.Lag = max(assignment.Lag, later-assignment.Current)
-	if k.GetDefinition().HasVersion(model.ClockJumpVersion) {
-		assignment.Disputed = assignment.Current - earlier
-		assignment.RefusesTimeToLive = toDuration(later-earlier) > maxExpiryDelay || k.lacksUpperBound()
-		if k.isWitnessHeard[node] {
-			assignment.Trusted = k.GetTrustedTime()
-		}
+	assignment.Disputed = assignment.Current - earlier
+	assignment.RefusesTimeToLive = toDuration(later-earlier) > maxExpiryDelay || k.lacksUpperBound()
+	if k.isWitnessHeard[node] {
+		assignment.Trusted = k.GetTrustedTime()
 	}
 }
 
 // estimateDisputedTime returns wire.TimeAssignment.Disputed before the trusted clock has started. The node dates its entries by
 // provisional, or by its own wall clock if that is 0.
 func (k *Keeper) estimateDisputedTime(node model.NodeID, provisional model.ClusterTime) model.ClusterTime {
-	if !k.GetDefinition().HasVersion(model.ClockJumpVersion) {
-		return 0
-	}
 	jump := max(k.State.ClockJump, 0)
 	wall, isKnown := k.readings[node]
 	if !isKnown {
@@ -167,7 +162,7 @@ func (k *Keeper) ConfirmClockJump(present time.Time) (api.ClockJump, error) {
 // IsConfirmationStored reports whether the metadata has the last confirmation, or cannot store one.
 func (k *Keeper) IsConfirmationStored() bool {
 	stored := k.State.TrustedTime
-	return !k.GetDefinition().HasVersion(model.ClockJumpVersion) || stored != nil && stored.ConfirmationCount >= k.trusted.ConfirmationCount
+	return !k.HasSupportedDefinition() || stored != nil && stored.ConfirmationCount >= k.trusted.ConfirmationCount
 }
 
 func (k *Keeper) listJumpConditions() []api.Condition {

@@ -52,7 +52,6 @@ func (p *Pipeline) RecordConfirmedApproval() {
 }
 
 // MayRecordDeletion reports whether the nodes can confirm the deletion of approved blocks. Reads apply that at once.
-// Before model.HeldApprovalVersion, no assignment awaits the holders of a deletion, so a postponement would protect nothing.
 func (p *Pipeline) MayRecordDeletion() bool {
-	return p.State.Roster == nil || !p.GetDefinition().HasVersion(model.HeldApprovalVersion) || p.CanConfirm(p.State.Roster)
+	return p.State.Roster == nil || p.CanConfirm(p.State.Roster)
 }

@@ -51,9 +51,7 @@ func (p *Pipeline) SendRequest(name string, request *wire.HoldRequest) {
 		p.checkedBase, p.keepsEarlierEpochs = request.Base, p.hasUnprovenPartition()
 	}
 	request.KeepsEarlierEpochs = p.keepsEarlierEpochs
-	if p.definition.HasVersion(model.HeldLogOwnerVersion) {
-		request.Origin = p.definition.Origin
-	}
+	request.Origin = p.definition.Origin
 	p.Driver.SendNode(p.findRun(name).connection, request)
 }
 

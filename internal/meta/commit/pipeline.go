@@ -19,8 +19,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// A follower applies an entry once it is committed. From model.ConfirmedLogVersion, the leader applies it, and so acts on it,
-// only once its holders have released it.
+// A follower applies an entry once it is committed. The leader applies it, and so acts on it, only once its holders have released it.
 
 const (
 	// maxProposalCount bounds the Raft entries in flight. Work that arrives meanwhile shares the next one.

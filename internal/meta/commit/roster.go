@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -63,7 +62,7 @@ func (p *Pipeline) isLeaving(node model.NodeID) bool {
 	return isListed && slices.ContainsFunc(session.ListPartitions(), func(partition model.PartitionID) bool { return p.GetRecord(partition).FindCopy(node) != nil })
 }
 
-// addConfirmationFields completes the next Raft entry. That of a bootstrap or an upgrade gets the first roster.
+// addConfirmationFields completes the next Raft entry. That of a bootstrap or a migration gets the first roster.
 func (p *Pipeline) addConfirmationFields() {
 	command := &p.proposals.Next
 	command.Confirmed = p.tail.GetConfirmed()
@@ -84,21 +83,6 @@ func (p *Pipeline) CanConfirm(roster *model.Roster, excluded ...string) bool {
 
 func (p *Pipeline) hasUnprovenPartition() bool {
 	return slices.ContainsFunc(p.State.Partitions, func(partition metastate.Partition) bool { return partition.Record.Rebuilt })
-}
-
-// CheckFirstEpoch refuses an upgrade to next if holders could not confirm its state, or must not.
-func (p *Pipeline) CheckFirstEpoch(next *model.Definition) error {
-	if !next.HasVersion(model.ConfirmedLogVersion) || p.definitions.GetNewest().HasVersion(model.ConfirmedLogVersion) {
-		return nil
-	}
-	if p.hasUnprovenPartition() {
-		return fmt.Errorf("the cluster stays at version %d: a partition has not recovered since `salvor meta rebuild`; see `salvor diagnose`", p.GetDefinition().Version)
-	}
-	if set := p.newQuorumSet(next); !p.CanConfirm(&model.Roster{Current: set}) {
-		return fmt.Errorf("the cluster stays at version %d: version %d stores the metadata log on %d nodes, and too few are running",
-			p.GetDefinition().Version, next.Version, set.Quorum)
-	}
-	return nil
 }
 
 // AddLostConfirmation makes check fail for every partition if the nodes that remain without stopped cannot confirm an entry.

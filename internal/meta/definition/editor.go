@@ -100,13 +100,14 @@ func (e *Editor) SwapNodes(a, b model.NodeID) (isProposed bool) {
 	return true
 }
 
-// proposeFirstEpoch starts the first service epoch if next is the first definition with model.LineageVersion.
+// proposeFirstEpoch starts the first service epoch with the definition of a bootstrap, or of a migration from before model.LineageVersion.
 func (e *Editor) proposeFirstEpoch(next *model.Definition) {
-	if previous := e.newest; next.HasVersion(model.LineageVersion) && !previous.HasVersion(model.LineageVersion) {
-		e.proposals.Next.Start = &model.LeadershipStart{Kind: model.LeadershipUpgrade, Epoch: model.NewServiceEpoch(model.ServiceEpoch{}, e.Stamp)}
-		if previous == nil {
-			e.proposals.Next.Start.Kind = model.LeadershipBootstrap
-		}
+	if e.newest.HasVersion(model.LineageVersion) || !next.HasVersion(model.LineageVersion) {
+		return
+	}
+	e.proposals.Next.Start = &model.LeadershipStart{Kind: model.LeadershipUpgrade, Epoch: model.NewServiceEpoch(model.ServiceEpoch{}, e.Stamp)}
+	if e.newest == nil && len(e.State.Partitions) == 0 {
+		e.proposals.Next.Start.Kind = model.LeadershipBootstrap
 	}
 }
 

@@ -41,7 +41,7 @@ func (s *Surveyor) addMarksToSurvey(findings []Evaluation, isFence bool, done fu
 	id, surveys, questions := s.operations.NewReplyID(), map[model.NodeID]*wire.MarkSurvey{}, map[model.NodeID][]markQuestion{}
 	for index := range findings {
 		found := &findings[index]
-		if found.unmarked = found.Decision; !found.Decision.MayUseMarks(found.Record) || !s.GetDefinition().HasVersion(model.MarkContentVersion) {
+		if found.unmarked = found.Decision; !found.Decision.MayUseMarks(found.Record) {
 			continue
 		}
 		for _, holder := range s.listMarkHolders(found.Record) {

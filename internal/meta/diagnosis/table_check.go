@@ -17,13 +17,8 @@ func (s *Surveyor) DiagnoseWithTables(checked []model.PartitionID, lookupID uint
 		done(api.Diagnosis{}, fmt.Errorf("partition %d does not exist: the cluster has partitions 0 to %d", checked[count-1], s.partitions.GetCount()-1))
 		return
 	}
-	if !s.State.Definition.HasVersion(model.LookupIDVersion) {
-		lookupID = 0
-	}
 	s.RequestTableVerification(nil)
-	if s.State.Definition.HasVersion(model.TableVerificationVersion) {
-		s.sendTableVerification(checked, false, lookupID)
-	}
+	s.sendTableVerification(checked, false, lookupID)
 	s.surveyAndDescribe(nil, checked, lookupID, done)
 }
 

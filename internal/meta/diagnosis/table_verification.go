@@ -25,7 +25,7 @@ func (s *Surveyor) TickTableVerification() {
 // of every partition if that is nil.
 func (s *Surveyor) RequestTableVerification(partition *model.PartitionID) {
 	areAllWritable := s.partitions.GetStateCounts()[wire.StateHealthy]+s.partitions.GetStateCounts()[wire.StateDegraded] == s.partitions.GetCount()
-	if s.IsHalted() || areAllWritable && s.Now() >= s.partitions.GetAnyLostBlocksUntil() || !s.State.Definition.HasVersion(model.TableVerificationVersion) {
+	if s.IsHalted() || areAllWritable && s.Now() >= s.partitions.GetAnyLostBlocksUntil() {
 		return
 	}
 	first, end := s.partitions.GetRange(partition)

@@ -14,12 +14,6 @@ func NewDefinition(file *config.Cluster, state *metastate.State, version model.C
 		Version: version, Partitions: file.Partitions, Recovery: file.Recovery, Settings: file.Settings, Origin: model.UnrecordedOrigin,
 		NodeNames: make([]string, max(len(state.Nodes), len(file.Nodes))),
 	}
-	if version < model.ConfirmedLogVersion {
-		definition.Settings.ConfirmationQuorum = 0
-	}
-	if version < model.SlowThresholdVersion {
-		definition.Settings.SlowRequestThreshold = 0
-	}
 	for index := range state.Nodes {
 		definition.NodeNames[index] = state.Nodes[index].Address.Name
 	}

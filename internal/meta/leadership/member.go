@@ -22,11 +22,13 @@ type Member struct {
 	State      *metastate.State
 	// LastID counts the identifiers that this process has issued as a leader. It outlasts a View, whose successor may have the same stamp.
 	LastID uint64
+	// MinVersion is the cluster version to which a leader migrates the state. Only a simulation lowers it.
+	MinVersion model.ClusterVersion
 }
 
 // NewMember returns a member with an empty state.
 func NewMember(driver Driver, file *config.Cluster, logger *slog.Logger) *Member {
-	m := &Member{Driver: driver, File: file, Logger: logger, State: &metastate.State{}}
+	m := &Member{Driver: driver, File: file, Logger: logger, State: &metastate.State{}, MinVersion: model.MinClusterVersion}
 	_ = m.LoadDefinition() // An empty state has no version.
 	return m
 }

@@ -66,11 +66,11 @@ func (v *View) CheckPartitionCount(count int) error {
 	return nil
 }
 
-// CheckCommandVersion refuses a command whose highest cluster version, which is 0 below model.TransactionVersion, is below the cluster's.
+// CheckCommandVersion refuses a command whose highest cluster version is below the cluster's.
 func (v *View) CheckCommandVersion(highest model.ClusterVersion) error {
-	if highest = max(highest, model.TransactionVersion-1); v.State.Definition.HasVersion(highest + 1) {
-		return fmt.Errorf("the cluster has version %d, and this command supports versions up to %d, so it would misread the quarantine; "+
-			"use the program that the cluster runs", v.State.Definition.Version, highest)
+	if v.State.Definition.HasVersion(highest + 1) {
+		return fmt.Errorf("the cluster has version %d, which this command does not support, so it would misread the quarantine; "+
+			"use the program that the cluster runs", v.State.Definition.Version)
 	}
 	return nil
 }
@@ -95,7 +95,7 @@ func (v *View) GetBallotBase() model.Ballot {
 
 // HasSupportedDefinition is false until a bootstrap or a migration is stored. No node is registered or assigned before that.
 func (v *View) HasSupportedDefinition() bool {
-	return v.State.Definition.HasVersion(model.MinClusterVersion)
+	return v.State.Definition.HasVersion(v.MinVersion)
 }
 
 // AwaitsContradiction reports whether a running node may yet reveal a rollback, which it does within SettleTimeout.

@@ -24,7 +24,7 @@ type inheritedAbsence struct {
 // GetHealthCheck returns what to send to node, or nil.
 func (t *Tracker) GetHealthCheck(node model.NodeID) *wire.HealthCheck {
 	check := t.detector.GetCheck(node)
-	if !t.State.Definition.HasVersion(model.AbsenceVersion) || !isAbsenceReporter(t.sessions, node) {
+	if !isAbsenceReporter(t.sessions, node) {
 		return check
 	}
 	check = cmp.Or(check, &wire.HealthCheck{})

@@ -15,7 +15,7 @@ type downNodeList struct {
 
 // ListDownNodes returns the value of wire.Assignment.DownNodes. A primary deletes no approved block before each other copy has answered.
 func (t *Tracker) ListDownNodes() []model.NodeID {
-	if t.Now() != t.downNodes.listedAt && t.GetDefinition().HasVersion(model.AwaitedCopyVersion) {
+	if t.Now() != t.downNodes.listedAt {
 		t.downNodes = downNodeList{listedAt: t.Now()}
 		for _, session := range t.sessions {
 			if len(session.partitions) > 0 && !session.MayBeAlive() {

@@ -69,7 +69,7 @@ func (s *linkSurvey) listFailedLinks(nodes []model.NodeID, getName func(model.No
 // become the leader, and a node that does not reach the leader loses its roles.
 func (h *Handler) CheckMemberLinks(targets []string, check api.StopCheck, done func(api.StopCheck, error)) {
 	stopped, _, err := h.expandTargets(targets)
-	if err != nil || !h.State.Definition.HasVersion(model.LinkCheckVersion) {
+	if err != nil {
 		done(check, err)
 		return
 	}

@@ -35,12 +35,6 @@ func (h *Handler) SetSettings(assignments []string, done func(api.Settings, erro
 	if lease := next.Settings.Lease; err == nil && lease != previous.Lease && lease < minLease {
 		err = fmt.Errorf("lease: expected at least %v, found %v", minLease, lease)
 	}
-	if err == nil && next.Settings.ConfirmationQuorum != 0 && !next.HasVersion(model.ConfirmedLogVersion) {
-		err = fmt.Errorf("confirmation_quorum: needs cluster version %d; run `salvor upgrade finalize` first", model.ConfirmedLogVersion)
-	}
-	if err == nil && next.Settings.SlowRequestThreshold != 0 && !next.HasVersion(model.SlowThresholdVersion) {
-		err = fmt.Errorf("slow_request_threshold: needs cluster version %d; run `salvor upgrade finalize` first", model.SlowThresholdVersion)
-	}
 	if err != nil {
 		done(api.Settings{}, err)
 		return

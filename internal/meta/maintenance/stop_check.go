@@ -25,7 +25,7 @@ func (h *Handler) listPartitionsOf(nodes []model.NodeID) (partitions []model.Par
 // member counts only if it answers now, so "cannot tell" is no.
 func (h *Handler) checkNodeStop(names []string, done func(api.StopCheck, error)) {
 	h.surveyRemainingNodes(names, false, func(check api.StopCheck, err error) {
-		if err == nil && check.OK && h.State.Definition.HasVersion(model.LinkCheckVersion) {
+		if err == nil && check.OK {
 			h.surveyRemainingNodes(names, true, done)
 		} else {
 			done(check, err)

@@ -44,7 +44,7 @@ func (h *Handler) newUpgradedDefinition() (*model.Definition, error) {
 		return nil, fmt.Errorf("the cluster stays at version %d: start a program that supports version %d on %s",
 			h.GetDefinition().Version, next.Version, strings.Join(outdated, ", "))
 	}
-	return &next, h.commits.CheckFirstEpoch(&next)
+	return &next, nil
 }
 
 // isNeeded reports whether node runs with a copy, or is in a write set although it is silent.

@@ -221,8 +221,7 @@ func (t *Tracker) chooseHolders(now time.Duration, node model.NodeID, current []
 	for _, best := range selectHolders(candidate{Location: t.getLocation(node), node: node}, candidates, t.countPartitionsByRacks(node), count) {
 		if stored := t.cluster.State.GetNode(best.node); best.rank >= 0 {
 			member := model.Member{Node: best.node, Generation: stored.Generation}
-			isPinged := t.cluster.State.Definition.HasVersion(model.HolderPingVersion)
-			chosen = append(chosen, model.MarkHolder{Grant: t.cluster.NewGrantID(), Member: member, Run: stored.Address.Run, IsPinged: isPinged})
+			chosen = append(chosen, model.MarkHolder{Grant: t.cluster.NewGrantID(), Member: member, Run: stored.Address.Run, IsPinged: true})
 		} else {
 			chosen = append(chosen, current[len(current)+best.rank])
 		}

@@ -79,16 +79,11 @@ func (t *Tracker) refreshHeldGrants(now time.Duration, holder model.NodeID) {
 			t.queryMarks(owner)
 		}
 	}
-	if plan.listedRun, plan.listedAt = run, now; t.cluster.State.Definition.HasVersion(model.MarkEvidenceVersion) {
-		plan.heldGrants = grants
-	}
+	plan.listedRun, plan.listedAt, plan.heldGrants = run, now, grants
 }
 
 // listKeyGrants returns holder's grants for the registered run of owner, and for its runs that are still in a write set.
 func (t *Tracker) listKeyGrants(owner, holder model.NodeID) (grants []model.GrantID) {
-	if !t.cluster.State.Definition.HasVersion(model.MarkContentVersion) {
-		return nil
-	}
 	for _, run := range t.cluster.State.GetNode(owner).MarkedRuns {
 		index := slices.IndexFunc(run.Holders, func(recorded model.MarkHolder) bool { return recorded.Member.Node == holder })
 		hasRun := func(partition model.PartitionID) bool {

@@ -123,23 +123,6 @@ func (t *Tracker) HandleReport(now time.Duration, node model.NodeID, heartbeat *
 	if (isPeriodic || isDropDue) && mayDecide && state.proposed == nil {
 		t.planHolders(now, node, report.Suspects)
 	}
-	if isPeriodic && mayDecide && state.proposed == nil {
-		t.renewUnpingedGrant(node)
-	}
-}
-
-// renewUnpingedGrant gives one of node's holders from before model.HolderPingVersion a new grant. That has no mark at first, so the
-// other holders keep theirs until a later heartbeat.
-func (t *Tracker) renewUnpingedGrant(node model.NodeID) {
-	holders := t.cluster.State.GetNode(node).GetMarkHolders()
-	index := slices.IndexFunc(holders, func(holder model.MarkHolder) bool { return !holder.IsPinged })
-	if index < 0 || !t.cluster.State.Definition.HasVersion(model.HolderPingVersion) || t.cluster.IsRecoveringMany() {
-		return
-	}
-	change := &metastate.HolderChange{Node: node, Run: t.getRun(node), Holders: slices.Clone(holders)}
-	change.Holders[index].Grant, change.Holders[index].IsPinged = t.cluster.NewGrantID(), true
-	t.getNodeState(node).proposed = change
-	t.cluster.ProposeChange(*change)
 }
 
 // IsChangingHolders reports whether a change of node's holders is proposed, and not applied yet.

@@ -82,8 +82,7 @@ func (p *Prover) TickSurveys() {
 
 // maySeal reports whether the cluster permits a seal by marks.
 func (p *Prover) maySeal() bool {
-	return p.IsSettled() && !p.IsHalted() && p.commits.IsEpochHeld() &&
-		p.GetDefinition().HasVersion(model.MarkContentVersion) && p.GetDefinition().Recovery != config.RecoveryManual
+	return p.IsSettled() && !p.IsHalted() && p.commits.IsEpochHeld() && p.GetDefinition().Recovery != config.RecoveryManual
 }
 
 // isDue reports whether record is open, and its primary has been isolated for Delay.

@@ -30,7 +30,7 @@ func (p *Planner) newSealedRecord(
 		// The decision may count on the entries of a stale copy, which only an old seal shows to be valid.
 		next.Seals = metastate.AppendSealWithoutPruning(record, seal)
 	}
-	if next.LastSeal().Approved && p.Definition.HasVersion(model.ProvenEndVersion) {
+	if next.LastSeal().Approved {
 		next.ProvenEnds = metastate.AppendProvenEnds(record, seal)
 	}
 	if event.Loss != nil {

@@ -9,15 +9,9 @@ import (
 
 // addDiskProof stores in next, which decision seals, what a later mark needs to stop the partition.
 func (p *Planner) addDiskProof(record, next *model.Record, decision *recovery.Decision) {
-	if !p.Definition.HasVersion(model.MarkEvidenceVersion) {
-		return
-	}
 	proof := recovery.NewDiskProof(record, decision, next.LastSeal().Time)
 	if proof == nil {
 		return
-	}
-	if !p.Definition.HasVersion(model.LateWitnessVersion) {
-		proof.AbsentMembers = nil
 	}
 	if len(proof.Witnesses) == 1 {
 		proof.Witnesses = append(proof.Witnesses, p.listReachedHolders(proof.Witnesses[0])...)

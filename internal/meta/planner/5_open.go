@@ -76,9 +76,7 @@ func (p *Planner) proposeOpen(next *model.Record, writable []*model.Copy, seal *
 		p.State.AssignRole(next, next.FindCopy(member.Node), role)
 	}
 	metastate.SetWriteSet(next)
-	if p.State.Definition.HasVersion(model.MissedSealVersion) {
-		metastate.RecordMissedSeal(next)
-	}
+	metastate.RecordMissedSeal(next)
 	if len(next.WriteSet) < model.ReplicaCount && !p.IsRecoveringMany() {
 		p.grantRole(next, model.RoleLearner)
 	}

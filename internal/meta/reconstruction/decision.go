@@ -162,22 +162,13 @@ func (e *evidence) listExpectedNames() []string {
 	return names
 }
 
-// checkNodes refuses an unknown name in Request.Gone, and a node whose program cannot follow the rebuilt service.
+// checkNodes refuses an unknown name in Request.Gone.
 func (e *evidence) checkNodes() error {
 	definition := e.mergeDefinitions(&model.Lineage{}, nil)
 	for _, name := range e.Request.Gone {
 		if _, found := definition.FindNode(name); !found {
 			return fmt.Errorf("the cluster has no node %q; if it had, add the node to the cluster file", name)
 		}
-	}
-	var outdated []string
-	for _, held := range e.disks {
-		if held.Software.Max < model.LineageVersion {
-			outdated = append(outdated, held.name)
-		}
-	}
-	if len(outdated) > 0 {
-		return fmt.Errorf("a rebuild yields cluster version %d: start a program that supports it on %s", model.LineageVersion, strings.Join(outdated, ", "))
 	}
 	return nil
 }

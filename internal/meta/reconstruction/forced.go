@@ -74,9 +74,7 @@ func (e *evidence) newForcedState(kept *branch, base *metastate.State, replaced 
 		Definition: definition, Lineage: kept.lineage, Time: base.Time, Policy: metastate.RebuildPolicy(definition.Retained.Policy),
 		Partitions: make([]metastate.Partition, definition.Partitions), ClockJump: base.ClockJump, TrustedTime: base.TrustedTime,
 	}
-	if definition.HasVersion(model.ProvenHistoryVersion) {
-		state.ForcedDefinition = new(*definition)
-	}
+	state.ForcedDefinition = new(*definition)
 	e.restoreNodes(state, base)
 	sources, placements := e.listRecordSources(definition, base), e.PlacePartitions(state)
 	for index := range state.Partitions {
@@ -116,7 +114,7 @@ func (e *evidence) mergeDefinitions(lineage *model.Lineage, logged *model.Defini
 		// The names only grow, whereas a restored service of cluster version 3 can give an old definition a new revision.
 		return cmp.Or(compareMembership(lineage, a.Revision, b.Revision), cmp.Compare(len(a.NodeNames), len(b.NodeNames)), compareRevisions(a.Revision, b.Revision))
 	})
-	merged.Version = max(merged.Version, model.LineageVersion)
+	merged.Version = max(merged.Version, model.MinClusterVersion)
 	var names []string
 	for _, held := range definitions {
 		merged.FormerLease = max(merged.FormerLease, held.Settings.Lease, held.FormerLease)
@@ -183,7 +181,7 @@ func (e *evidence) restoreNodes(state, base *metastate.State) {
 		}
 		stored.Prior = &metastate.PriorEvidence{}
 		if held := e.findDisk(name); held != nil && held.Address.Name == name {
-			if held.Address.Run != 0 && state.Definition.HasVersion(model.PriorGenerationVersion) {
+			if held.Address.Run != 0 {
 				stored.Prior.Generation = held.Generation
 			}
 			held.addPriorEvidence(stored)

@@ -62,7 +62,6 @@ func TestRebuildRefusesUnusableNodesBeforeItFences(t *testing.T) {
 		`--keep names node "n9"`: func(_ *testCluster, request *api.MetaRebuildRequest) {
 			request.Gone, request.Keep = []string{"n0"}, "n9"
 		},
-		"a program that supports it on n1": func(c *testCluster, _ *api.MetaRebuildRequest) { c.nodes[1].dump.Software.Max = 3 },
 		"groups [[n0 n2] [n1]]": func(c *testCluster, _ *api.MetaRebuildRequest) {
 			dump := &c.nodes[1].dump
 			dump.Definition, dump.Runs, dump.Newest.Epoch = nil, []model.RunID{5}, model.ServiceEpoch{} // format version 1

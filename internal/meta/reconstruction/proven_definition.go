@@ -60,7 +60,7 @@ func mergeFields[Fields comparable](current *Fields, base, proven Fields) {
 // forced is a later state of that rebuild's service.
 func (r *repetition) addProvenDefinition(rebuild model.Leadership, forced, proven *metastate.State) {
 	base := forced.ForcedDefinition
-	if base == nil { // Before model.ProvenHistoryVersion, a definition that the forced rebuild has missed overrides the operator's changes.
+	if base == nil { // Before cluster version 5, a definition that the forced rebuild has missed overrides the operator's changes.
 		if base = proven.Definition; base.Revision.IsAfter(*rebuild.ReportsFrom) {
 			base = forced.Definition
 		}
@@ -95,11 +95,8 @@ func (r *repetition) storeDefinition(decision *Decision) {
 	}
 }
 
-// getProvenHistory returns metastate.Change.Proven for a record that continues that of partition, or nil.
+// getProvenHistory returns metastate.Change.Proven for a record that continues that of partition.
 func (r *repetition) getProvenHistory(partition metastate.Partition) *metastate.Partition {
-	if !r.definition.HasVersion(model.ProvenHistoryVersion) {
-		return nil
-	}
 	partition.Record = nil
 	if partition.Msgsize() > maxProvenHistorySize {
 		partition.KeySetPages = nil

@@ -81,10 +81,7 @@ func (s *survey) handleReply(name string, message wire.Message) bool {
 		if s.epoch.IsAfter(reply.Dump.Disk.Epoch) {
 			request.disk.failure = unfencedFailure
 		}
-		// An earlier program cannot decode the next request.
-		if request.isComplete = reply.Dump.Software.Max < model.ConfirmedLogVersion; !request.isComplete {
-			s.sendRequest(request)
-		}
+		s.sendRequest(request)
 		return true
 	}
 	if reply, isListing := message.(*wire.HeldLogReply); isListing && reply.ID == request.id && request.disk != nil {

@@ -69,7 +69,7 @@ func (r *Registrar) findForeignDisk(name string) *foreignDisk {
 func (r *Registrar) isDiskIntact(name string) bool {
 	disk := r.findForeignDisk(name)
 	node, isKnown := r.FindNodeID(name)
-	if disk == nil || disk.hasOtherSource || !isKnown || !r.State.Definition.HasVersion(model.IntactForeignDiskVersion) {
+	if disk == nil || disk.hasOtherSource || !isKnown {
 		return false
 	}
 	stored := r.State.GetNode(node)
@@ -97,7 +97,7 @@ func (r *Registrar) skipOmittedRuns(connection leadership.Connection, request *w
 	node, isKnown := r.FindNodeID(connection.Name)
 	stored, lineage := r.State.GetNode(node), &r.State.Lineage
 	if !isKnown || request.LastRun == 0 || stored.Address.Run == 0 || !r.State.Contains(disk.Newest) || disk.LineageEnd.Epoch.IsZero() ||
-		disk.LineageEnd.Epoch == lineage.GetEpoch() || !r.State.Definition.HasVersion(model.IntactForeignDiskVersion) {
+		disk.LineageEnd.Epoch == lineage.GetEpoch() {
 		return true
 	}
 	if generation, _ := stored.GetGeneration(request); generation <= max(stored.Generation, stored.HighestGeneration) {

@@ -21,7 +21,7 @@ func (r *Registrar) restoreNodeID(node model.NodeID, request *wire.Register) (is
 		return r.GetNodeName(id) != "" && r.State.HasPresumedID(id) && r.nodes.GetSession(id).GetRegisteringConnection() == 0
 	}
 	// A node that has restored its ID keeps it, although a disk of another branch may have the same.
-	if own == node || request.Origin == 0 || !r.State.Definition.HasVersion(model.SwappedNodesVersion) || r.hasRestoredID[own] || !isUnused(node) || !isUnused(own) {
+	if own == node || request.Origin == 0 || r.hasRestoredID[own] || !isUnused(node) || !isUnused(own) {
 		return false
 	}
 	r.hasRestoredID[own] = r.definitions.SwapNodes(node, own)

@@ -10,7 +10,7 @@ import (
 // proposePeerRuns stores which runs are in a write set with the registered run of node, which a registration is about to end.
 func (r *Registrar) proposePeerRuns(node model.NodeID) {
 	ended := metastate.EndedRun{Node: node, Run: r.GetRun(node)}
-	if !r.GetDefinition().HasVersion(model.MarkContentVersion) || r.State.GetNode(node).FindMarkedRun(ended.Run) == nil {
+	if r.State.GetNode(node).FindMarkedRun(ended.Run) == nil {
 		return
 	}
 	for _, partition := range r.nodes.GetSession(node).ListPartitions() {

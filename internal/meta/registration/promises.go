@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -51,7 +50,7 @@ func (r *Registrar) loadDisputes() {
 			continue
 		}
 		if r.promises[stored.Name] = stored.Epoch; stored.Kind != metastate.DisputePromise {
-			r.unconfirmedSince[stored.Name], r.disputeKinds[stored.Name] = r.Now(), stored.Kind
+			r.disputeKinds[stored.Name] = stored.Kind
 		}
 	}
 	r.SetDisputed(len(r.promises) > 0)
@@ -59,7 +58,7 @@ func (r *Registrar) loadDisputes() {
 
 // storeDisputes proposes the promises once the leader cannot pass them, and from then on their changes.
 func (r *Registrar) storeDisputes() {
-	if r.GetDisputeAlarm() == "" && len(r.disputes) == 0 || !r.State.Definition.HasVersion(model.StoredDisputeVersion) {
+	if r.GetDisputeAlarm() == "" && len(r.disputes) == 0 {
 		return
 	}
 	var disputes []metastate.Dispute
@@ -73,15 +72,9 @@ func (r *Registrar) storeDisputes() {
 
 // updateDispute sets the alarm that tells why the leader cannot pass the promises, if so.
 func (r *Registrar) updateDispute() {
-	name, obstacle, timeout := r.findObstacle()
+	name, obstacle := r.findObstacle()
 	if obstacle == "" {
 		r.SetDisputeAlarm("")
-		return
-	}
-	// A successor could not learn of the dispute, and would serve without that node.
-	if !r.State.Definition.HasVersion(model.StoredDisputeVersion) && r.Now() >= r.unconfirmedSince[name]+timeout {
-		r.haltService(name, &model.LogContradiction{HigherEpoch: r.promises[name]})
-		r.proposals.Next.Rollback += "; " + obstacle
 		return
 	}
 	alarm := fmt.Sprintf("no node gets a lease, because %s has accepted service epoch %v of a `salvor meta rebuild` that may have replaced these "+
@@ -93,17 +86,16 @@ func (r *Registrar) updateDispute() {
 	r.SetDisputeAlarm(alarm)
 }
 
-// findObstacle returns why the leader cannot pass the promise of the named node, or "". timeout is how long that may end by itself.
-func (r *Registrar) findObstacle() (name, obstacle string, timeout time.Duration) {
+// findObstacle returns why the leader cannot pass the promise of the named node, or "".
+func (r *Registrar) findObstacle() (name, obstacle string) {
 	if len(r.promises) > 0 && r.isFenced() {
 		name = slices.Min(slices.Collect(maps.Keys(r.promises)))
-		return name, "the nodes with such an epoch are a confirmation quorum, or the others are none", 0
-	} else if len(r.unconfirmedSince) == 0 {
-		return "", "", 0
+		return name, "the nodes with such an epoch are a confirmation quorum, or the others are none"
+	} else if len(r.disputeKinds) == 0 {
+		return "", ""
 	}
-	holders := slices.Sorted(maps.Keys(r.unconfirmedSince))
-	obstacle, timeout = r.checkUnconfirmedEpochs(holders)
-	return holders[0], obstacle, timeout
+	holders := slices.Sorted(maps.Keys(r.disputeKinds))
+	return holders[0], r.checkUnconfirmedEpochs(holders)
 }
 
 // AdvanceEpoch proposes the next step toward an epoch above the promises.
@@ -111,9 +103,7 @@ func (r *Registrar) AdvanceEpoch() {
 	if r.IsHalted() || r.State.Roster == nil {
 		return
 	}
-	if r.updateDispute(); r.IsHalted() {
-		return
-	}
+	r.updateDispute()
 	if r.storeDisputes(); r.GetDisputeAlarm() != "" {
 		return
 	}

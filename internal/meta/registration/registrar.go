@@ -46,9 +46,7 @@ type Registrar struct {
 	diskChecks map[string]*diskCheck
 	// promises holds, by name, the epochs above the log's that nodes have accepted without any confirmed entry.
 	promises map[string]model.ServiceEpoch
-	// unconfirmedSince holds, for each node in promises that has an entry of such an epoch, when this leader learned of it.
-	unconfirmedSince map[string]time.Duration
-	// disputeKinds has the kind of each node in unconfirmedSince.
+	// disputeKinds has each node in promises that has an entry of such an epoch.
 	disputeKinds map[string]metastate.DisputeKind
 	// hasRestoredID has the IDs that this leader has given back to the nodes whose disks have them.
 	hasRestoredID map[model.NodeID]bool
@@ -65,7 +63,7 @@ func NewRegistrar(
 		View: view, proposals: proposals, nodes: nodes, outbox: outbox, partitions: partitions, operations: operations,
 		definitions: definitions, commits: commits, marks: marks, scheduler: scheduler, bootstrapper: bootstrapper,
 		diskChecks: map[string]*diskCheck{}, challenges: map[model.NodeID]challenge{}, refusalAlarms: map[model.NodeID]refusalAlarm{},
-		promises: map[string]model.ServiceEpoch{}, unconfirmedSince: map[string]time.Duration{}, disputeKinds: map[string]metastate.DisputeKind{},
+		promises: map[string]model.ServiceEpoch{}, disputeKinds: map[string]metastate.DisputeKind{},
 		hasRestoredID: map[model.NodeID]bool{},
 	}
 	r.loadDisputes()

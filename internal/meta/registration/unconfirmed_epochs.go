@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -53,9 +52,6 @@ func (r *Registrar) noteUnconfirmedEpoch(name string, entryEpoch model.ServiceEp
 		}
 		return
 	}
-	if _, isKnown := r.unconfirmedSince[name]; !isKnown {
-		r.unconfirmedSince[name] = r.Now()
-	}
 	holdsSecondEpoch := check.disk.LineageEnd.Epoch.IsAfter(logEpoch) && entryEpoch != check.disk.LineageEnd.Epoch
 	switch {
 	case check.foreign.hasOtherSource || check.foreign.higherEpochCount > 1 || holdsSecondEpoch:
@@ -67,13 +63,13 @@ func (r *Registrar) noteUnconfirmedEpoch(name string, entryEpoch model.ServiceEp
 	}
 }
 
-// checkUnconfirmedEpochs is findObstacle for holders, the sorted keys of unconfirmedSince.
-func (r *Registrar) checkUnconfirmedEpochs(holders []string) (obstacle string, timeout time.Duration) {
+// checkUnconfirmedEpochs is findObstacle for holders, the sorted keys of disputeKinds.
+func (r *Registrar) checkUnconfirmedEpochs(holders []string) (obstacle string) {
 	// changedNodes would start new generations, and their foreign copies would go to quarantine.
 	var changedNodes []model.NodeID
 	for _, name := range holders {
 		if r.disputeKinds[name] == metastate.DisputeOtherSource {
-			return name + " does not show which log that rebuild has continued", 0
+			return name + " does not show which log that rebuild has continued"
 		}
 		if node, isKnown := r.FindNodeID(name); isKnown && r.disputeKinds[name] == metastate.DisputeChangedDisk {
 			changedNodes = append(changedNodes, node)
@@ -82,15 +78,14 @@ func (r *Registrar) checkUnconfirmedEpochs(holders []string) (obstacle string, t
 	unheard := slices.DeleteFunc(r.State.Roster.ListNames(), func(name string) bool {
 		return !r.promises[name].IsZero() || r.nodes.FindSession(name).IsLive()
 	})
-	timeout = r.GetDefinition().Settings.IsolationTimeout
 	if index := r.findPartition(changedNodes, hasUnconfirmedMember); index >= 0 {
-		return fmt.Sprintf("partition %d may need its copy on that disk", index), 0 // Without assignments, it cannot reopen.
+		return fmt.Sprintf("partition %d may need its copy on that disk", index)
 	} else if len(unheard) > 0 && !r.State.Roster.PermitsProof(slices.Concat(unheard, holders)) {
-		return fmt.Sprintf("%s may have confirmed it, and did not answer", strings.Join(unheard, ", ")), timeout
+		return fmt.Sprintf("%s may have confirmed it, and did not answer", strings.Join(unheard, ", "))
 	} else if index := r.findPartition(changedNodes, r.dependsOnUnconfirmedDisks); index >= 0 {
-		return fmt.Sprintf("partition %d lacks a proof, and may need its copy on that disk", index), timeout
+		return fmt.Sprintf("partition %d lacks a proof, and may need its copy on that disk", index)
 	}
-	return "", 0
+	return ""
 }
 
 // findPartition returns the first partition that needs one of nodes, or -1.

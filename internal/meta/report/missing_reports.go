@@ -76,7 +76,7 @@ func getFirstCompleteBallot(state *metastate.State, rebuildBallot model.Ballot) 
 
 // NoteReportedBlocks sets FollowsReportedBlocks in event, which is about to be stored with next.
 func (r Reporter) NoteReportedBlocks(next *model.Record, event *metastate.Event) {
-	if state := r.source.GetState(); event.Loss != nil && len(event.Loss.Blocks) > 0 && state.Definition.HasVersion(model.ReportedBlocksVersion) {
+	if state := r.source.GetState(); event.Loss != nil && len(event.Loss.Blocks) > 0 {
 		var approvals []*metastate.Event
 		for _, stored := range append(state.Partitions[next.Partition].GetEvents(), *event) {
 			if stored.Kind == metastate.EventApproval && stored.Loss != nil {

@@ -18,7 +18,7 @@ func describeRestoredHistory(state *metastate.State, partition model.PartitionID
 	}
 	history := &api.RestoredHistory{Partition: partition, Time: ToTime(record.LastSeal().Time), FirstBallot: source.Fence, LastBallot: record.Ballot}
 	history.OwnBallots = issued.Intersect(model.BallotRange{First: source.Fence, Last: record.Ballot}).Subtract(source.ListSkippedBallots())
-	if history.SourceBallots = source.Ballots; history.OwnBallots == nil { // api.RestoredHistory.IsOwnBallot takes nil for the answer of an earlier release.
+	if history.SourceBallots = source.Ballots; history.OwnBallots == nil { // The JSON has an array, and never null.
 		history.OwnBallots = model.BallotRanges{}
 	}
 	if index := slices.IndexFunc(events, func(event metastate.Event) bool { return event.Ballot >= source.Fence }); index >= 0 {

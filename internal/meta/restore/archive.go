@@ -137,8 +137,6 @@ func (a *ArchiveRestorer) checkRestoredPositions(request *api.RestoreRequest) er
 func (a *ArchiveRestorer) decodeRestoredRecords(request *api.RestoreRequest) ([]model.Record, error) {
 	if _, err := request.Source.URL.Parse(); err != nil {
 		return nil, err
-	} else if !a.GetDefinition().HasVersion(model.LineageVersion) {
-		return nil, fmt.Errorf("a restore needs cluster version %d; run `salvor upgrade finalize` first", model.LineageVersion)
 	} else if err := request.CheckVersion(a.GetDefinition().Version); err != nil {
 		return nil, err
 	} else if len(request.Partitions) != a.partitions.GetCount() {
@@ -225,11 +223,7 @@ func (a *ArchiveRestorer) proposeRestore(request *api.RestoreRequest, archived [
 	}
 	// A receipt must identify its cluster. The random gap separates the ballots from those of the source and of another restore.
 	definition, source := *a.definitions.GetNewest(), request.Source
-	source.TracksOwnWrites = definition.HasVersion(model.OwnWritesVersion)
-	source.LowersClusterTime = source.LowersClusterTime && source.TracksOwnWrites
-	if !definition.HasVersion(model.SourceBallotsVersion) {
-		source.Ballots = nil
-	}
+	source.TracksOwnWrites = true
 	definition.KeyHash, definition.AwaitsRestore = request.KeyHash, false
 	source.Fence, definition.RestoreSource = model.GetNextBallotBase(start.HeardBallot, a.Stamp), &source
 	a.proposals.Next.Start, a.proposals.Next.Time = start, max(a.proposals.Next.Time, request.ClusterTime)

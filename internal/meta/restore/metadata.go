@@ -84,8 +84,6 @@ func (m *MetadataRestorer) RestoreMetadata(request api.MetaRebuildRequest, done 
 		m.answerRebuild(m.describeStoredRebuild(), done)
 	case !isHalted && (!m.State.HasSuspendedPartition() || m.State.Lineage.IsEmpty()):
 		refuse(errors.New("no node contradicts the metadata service, so there is nothing to rebuild"))
-	case m.registry.GetCommonMemberVersion() < model.LineageVersion:
-		refuse(fmt.Errorf("a rebuild yields cluster version %d: start a program that supports it on every member", model.LineageVersion))
 	default:
 		m.startMetadataRebuild(request, done)
 	}

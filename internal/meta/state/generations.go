@@ -25,7 +25,7 @@ func (n *NodeRecord) GetGeneration(request *wire.Register) (generation model.Gen
 }
 
 // isReadOnlyRunOfUnchangedDisk reports whether request's disk will accept no log that lacks a record on which UnchangedDisk has acted.
-// A clean stop acts on no record after its marker, although the log has one. Only requests before model.ReadOnlyRunVersion have that bound.
+// A clean stop acts on no record after its marker, although the log has one. Only requests before cluster version 5 have that bound.
 func (n *NodeRecord) isReadOnlyRunOfUnchangedDisk(request *wire.Register) bool {
 	return request.MinLastRunEnd != 0 && n.HasUnstoredRun() && n.UnchangedDisk.LastRun == request.LastRun &&
 		(request.FollowsStop || request.MinLastRunEnd >= n.UnchangedDisk.MinEnd)

@@ -7,7 +7,7 @@ import (
 // collectNeededRuns returns the runs whose evidence may prove a partition, refute its proof or bound its loss report.
 func (s *State) collectNeededRuns() map[model.RunID]bool {
 	if !s.Definition.HasVersion(model.MarkEvidenceVersion) {
-		return nil // A member with the previous program must get the same state.
+		return nil // The entries of earlier versions must give the state that they gave then.
 	}
 	isNeeded := make(map[model.RunID]bool, len(s.Nodes))
 	for index := range s.Partitions {

@@ -50,11 +50,11 @@ type NodeRecord struct {
 	// UnchangedDisk is nonzero while Address.Run is not known to be stored on its disk. Until then the run writes no log record,
 	// so a disk that names the previous run lacks nothing.
 	UnchangedDisk FormerDisk
-	// ForeignRevision is the last that a wire.Register has had. It needs model.LineageVersion.
+	// ForeignRevision is the last that a wire.Register has had.
 	ForeignRevision *model.Revision
 	// Prior is nil until a forced rebuild.
 	Prior *PriorEvidence
-	// Host is the node's machine, or empty. It needs model.HostVersion.
+	// Host is the node's machine, or empty.
 	Host string
 	// MinLogEnd is an LSN that the log must reach for Generation to continue. It is 0 unless Address.Run is read-only, and so could not show that.
 	MinLogEnd uint64
@@ -67,7 +67,7 @@ type PriorEvidence struct {
 	Newest model.Revision
 	// Starts lists the first runs that the rebuilt service has learned of.
 	Starts []RunStart
-	// Generation is that of the disk that the rebuild has heard, or 0. It needs model.PriorGenerationVersion.
+	// Generation is that of the disk that the rebuild has heard, or 0.
 	Generation model.Generation
 }
 
@@ -130,22 +130,22 @@ type State struct {
 	Time model.ClusterTime
 	// Lineage ends at Applied. It is empty before model.LineageVersion.
 	Lineage model.Lineage
-	// Roster is nil before model.ConfirmedLogVersion. RosterRevision is the entry that stored it, or that started the epoch.
+	// Roster is nil before model.LineageVersion. RosterRevision is the entry that stored it, or that started the epoch.
 	Roster         *model.Roster
 	RosterRevision model.Revision
 	// HolderRevision is the last entry that changed the roster or replaced a disk. Earlier data may have too few holders.
 	HolderRevision model.Revision
 	// Confirmed is the newest Command.Confirmed of the epoch.
 	Confirmed model.Revision
-	// ForcedDefinition is the Definition that the last forced rebuild has stored, or nil. It needs model.ProvenHistoryVersion.
+	// ForcedDefinition is the Definition that the last forced rebuild has stored, or nil.
 	ForcedDefinition *model.Definition
-	// ClockJump is the unconfirmed jump ahead of the wall clocks at TrustedTime, which may be nil. Both need model.ClockJumpVersion.
+	// ClockJump is the unconfirmed jump ahead of the wall clocks at TrustedTime, which may be nil.
 	ClockJump   time.Duration
 	TrustedTime *model.TrustedTime
-	// Disputes is sorted by name. It needs model.StoredDisputeVersion.
+	// Disputes is sorted by name.
 	Disputes []Dispute
 	// UnheldApproval is the newest entry with an approval or a deletion, unless it is known to be confirmed or held by more nodes than a proof may
-	// leave unheard. Otherwise it is zero. It needs model.HeldApprovalVersion.
+	// leave unheard. Otherwise it is zero.
 	UnheldApproval model.Revision
 }
 
@@ -184,7 +184,7 @@ type Change struct {
 	// Page is the page that Record adds to StagedKeySets, or nil.
 	Page *model.KeySetPage
 	// Proven, unless nil, replaces the history, the donations, the deletions and any pages of a suspended partition. A
-	// repeated rebuild has read them from the log that Record continues. It has no Record, and needs model.ProvenHistoryVersion.
+	// repeated rebuild has read them from the log that Record continues. It has no Record.
 	Proven *Partition
 }
 
@@ -239,7 +239,7 @@ type Command struct {
 	// TermOffset raises State.TermOffset.
 	TermOffset             uint64
 	Images, ReportedImages model.RetiredList
-	// Start makes this the first entry of a model.Leadership. It needs model.LineageVersion.
+	// Start makes this the first entry of a model.Leadership.
 	Start *model.LeadershipStart
 	// Roster replaces State.Roster.
 	Roster *model.Roster
@@ -247,7 +247,7 @@ type Command struct {
 	Confirmed model.Revision
 	// Lineage replaces State.Lineage before Start applies. A repeated rebuild inserts the leaderships that a forced one has missed.
 	Lineage *model.Lineage
-	// EndedRuns accompanies Registrations. It needs model.MarkContentVersion.
+	// EndedRuns accompanies Registrations.
 	EndedRuns []EndedRun
 	// ClockJump and TrustedTime replace those of State if TrustedTime is not nil. Earlier programs have stored ClockJump with Time.
 	ClockJump   time.Duration
@@ -255,6 +255,6 @@ type Command struct {
 	Disputes    *DisputeList
 	// HeldApproval, if it is State.UnheldApproval, ends that.
 	HeldApproval *model.Revision
-	// SwappedNodes is empty, or has two IDs whose names Definition exchanges. It needs model.SwappedNodesVersion.
+	// SwappedNodes is empty, or has two IDs whose names Definition exchanges.
 	SwappedNodes []model.NodeID
 }

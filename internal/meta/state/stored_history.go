@@ -43,9 +43,9 @@ type StoredLoss struct {
 	LikelyLast   model.Decree
 	LikelyToTime int64
 	HasAllKeys   bool
-	// ReturnedToTime is the time of the last write that an EventReturn has added, or 0. It needs model.ReturnedWritesVersion.
+	// ReturnedToTime is the time of the last write that an EventReturn has added, or 0.
 	ReturnedToTime int64
-	// FollowsReportedBlocks is set if the history had the report of every block that was accepted before Blocks. It needs model.ReportedBlocksVersion.
+	// FollowsReportedBlocks is set if the history had the report of every block that was accepted before Blocks.
 	FollowsReportedBlocks bool
 }
 
@@ -97,7 +97,7 @@ type Partition struct {
 	// Donations lists the newest, oldest first.
 	Donations []model.Donation
 	// EarlierDeletions holds the deletions that Record has summarized, or whose key sets it has dropped. Any former disk may have
-	// missed them. It needs model.DeletionQueryVersion.
+	// missed them.
 	EarlierDeletions []model.Deletion
 	// KeySetPages holds the pages of every deletion, and of Record.StagedKeySets.
 	KeySetPages []model.KeySetPage

@@ -147,20 +147,6 @@ func (c *Credential) HasUnprovenRevocations() bool {
 	return false
 }
 
-// ApplyUnprovenRevocations is for a cluster whose version permits no signatures.
-func (c *Credential) ApplyUnprovenRevocations() {
-	c.updatePolicy(func(next *Policy) bool {
-		for _, revocations := range c.unproven {
-			for _, revocation := range revocations {
-				next.addRevocation(wire.Revocation{Subject: revocation.Subject, IssuedThrough: revocation.IssuedThrough})
-			}
-		}
-		clear(c.unproven)
-		next.lacksRevocations = false
-		return true
-	})
-}
-
 // NoteLostRevocations makes a process refuse all but other processes, until ApplyRelayedRevocations has taken all those of one.
 func (c *Credential) NoteLostRevocations() {
 	c.updatePolicy(func(next *Policy) bool {

@@ -85,11 +85,7 @@ func TestUnsignedRevocationSpreadsFromTwoNodesOrOneMember(t *testing.T) {
 	f.relayRevocations("n1", "m0")
 	require.False(t, f["m0"].HasUnprovenRevocations())
 	f.relayRevocations("m0", "n2")
-	require.Equal(t, []wire.Revocation{unsigned}, f["n2"].GetPolicy().ListRevocations(), "the last release must decode it")
-
-	f.relayRevocations("n0", "client")
-	f["client"].ApplyUnprovenRevocations()
-	require.True(t, f.hasRevocation("client", unsigned))
+	require.Equal(t, []wire.Revocation{unsigned}, f["n2"].GetPolicy().ListRevocations())
 }
 
 // Whichever processes have missed the revocation of ada, her later one reaches none that knew of it.

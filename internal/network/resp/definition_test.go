@@ -16,10 +16,9 @@ func TestCommandOnSeveralKeysNeedsTheDefinition(t *testing.T) {
 	const refusal = "-TRYAGAIN .*has not registered.*"
 	client.requireLines(`\+OK`, refusal, refusal, refusal, `\*1`, `\$1`, "x")
 
-	f.server.SetDefinition(&model.Definition{Version: model.TransactionVersion, KeyHash: model.KeyHashCRC32})
+	f.server.SetDefinition(&model.Definition{KeyHash: model.KeyHashCRC32})
 	keyMap, _ := f.server.router.GetKeyMap()
 	require.Equal(t, model.KeyHashSlot, keyMap.Hash, "the hash that came with the routes stays")
 	client.sendInput("EXISTS {a}1 {a}2\n")
 	client.requireLines(":1")
-	require.True(t, f.server.hasTransactions.Load())
 }

@@ -82,8 +82,7 @@ func TestEveryOtherCommandAnswersNoAuth(t *testing.T) {
 
 func TestCommandLimitCountsOnlyArguments(t *testing.T) {
 	f := startServer(t, routertest.Start(t, 1), defaultLimits)
-	f.cluster.SetRoute(0, wire.RouteUnavailable, 0)
 	client, key := f.dialServer(), strings.Repeat("k", maxCommandBytes/maxArgumentCount-1)
 	client.sendInput("%s", encodeCommand(append([]string{"EXISTS"}, slices.Repeat([]string{key}, maxArgumentCount)...)...))
-	client.requireLines("-UNAVAILABLE .*")
+	client.requireLines("-ERR invalid request: transaction has .*") // The parser has accepted it.
 }

@@ -73,7 +73,6 @@ func FuzzConnection(f *testing.F) {
 	f.Add([]byte("HELLO 3 SETNAME a\nCLIENT MAINT_NOTIFICATIONS ON\nCLIENT INFO\nCLUSTER SHARDS\nCOMMAND INFO get x\n"))
 	f.Add([]byte("WATCH k\nMULTI\nSALVOR.ONCE k 1\nRPUSH {k}l a b\nPUT k v GET\nSALVOR.RECEIPT k\nEXEC\nLPOP {k}l\nLPOP {k}l\nMSET a 1 b 2 {a}c 3\nMGET a b {a}c\nMULTI\nDEL a b\n"))
 	fixture := startServer(f, routertest.Start(f, 2), defaultLimits)
-	fixture.server.SetTransactions(true)
 	established := fixture.newEstablishedSocket()
 	f.Fuzz(func(t *testing.T, input []byte) {
 		socket := &memorySocket{input: bytes.NewReader(input)}

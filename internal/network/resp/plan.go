@@ -53,7 +53,7 @@ func (c *connection) splitCommand(command *command) error {
 	for index, key := range spec.IterateKeys(arguments) {
 		partition := c.server.router.FindPartition(key)
 		group := groups[partition]
-		if group == nil || isPlain && !c.server.hasTransactions.Load() {
+		if group == nil {
 			group = &operation{index: index}
 			groups[partition], operations = group, append(operations, group)
 			if isPlain {

@@ -9,9 +9,6 @@ const minReservedBytes = 512
 
 var errValueReleased = errors.New("TRYAGAIN request not applied: its partition was unavailable")
 
-// SetReturnedSizeLimits takes whether the cluster has model.ReturnedSizeLimitVersion. Without it, a reply can exceed its reservation.
-func (s *Server) SetReturnedSizeLimits(isEnabled bool) { s.sendsReturnedSizeLimits.Store(isEnabled) }
-
 // reserveReply precedes each request of command. The first estimate is the size of the new value.
 func (p *pipeline) reserveReply(command *command) error {
 	if command.options == nil || !command.options.ReturnsValue || command.reservedBytes > 0 {
@@ -26,10 +23,9 @@ func (p *pipeline) resizeReservation(command *command, valueSize int) error {
 	if !p.memory.reserveBytes(size - command.reservedBytes) {
 		return errNoMemory
 	}
-	if command.reservedBytes = size; p.server.sendsReturnedSizeLimits.Load() {
-		command.options = new(*command.options) // The router may still encode an earlier attempt.
-		command.options.ReturnedSizeLimit = size
-	}
+	command.reservedBytes = size
+	command.options = new(*command.options) // The router may still encode an earlier attempt.
+	command.options.ReturnedSizeLimit = size
 	return nil
 }
 

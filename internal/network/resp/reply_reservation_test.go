@@ -15,7 +15,6 @@ import (
 // startServerWithPreviousValue returns a fixture in which each key of node 0 has the value previous before a write.
 func startServerWithPreviousValue(t *testing.T, previous string) *fixture {
 	f := startFixture(t)
-	f.server.SetReturnedSizeLimits(true)
 	f.cluster.Nodes[0].Intercept(func(request *wire.Request) *wire.Response {
 		if request.Options == nil {
 			return f.cluster.ApplyRequest(request)
@@ -49,7 +48,6 @@ func TestWritesToASilentNodeLeaveReservationsToOthers(t *testing.T) {
 	limits := defaultLimits
 	limits.sharedBytes, limits.requestTimeout = 8*model.MaxValueSize, time.Hour
 	f := startServer(t, routertest.Start(t, 6), limits)
-	f.server.SetReturnedSizeLimits(true)
 	f.cluster.Nodes[0].IgnoreRequests()
 	for range connectionCount {
 		f.dialServer().sendInput("SET %s value GET\n", f.cluster.FindKey(0))

@@ -86,10 +86,6 @@ type Server struct {
 	refusalLimiter *rate.Limiter
 	// sharedBytes is the memory of all connections beyond their privateBytes.
 	sharedBytes atomic.Int64
-	// sendsReturnedSizeLimits is the argument of SetReturnedSizeLimits.
-	sendsReturnedSizeLimits atomic.Bool
-	// hasTransactions is the argument of SetTransactions.
-	hasTransactions atomic.Bool
 	// lacksDefinition is set from RequireDefinition until SetDefinition.
 	lacksDefinition atomic.Bool
 	// readAheadBytes is the size of all inputQueues.
@@ -135,9 +131,6 @@ func newServer(cluster *config.Cluster, endpoint *transport.Endpoint, nodeName s
 
 // StartRouting subscribes to routes, so that the first command can be served even if the metadata service is down by then.
 func (s *Server) StartRouting() { s.router.Start() }
-
-// SetTransactions takes whether the cluster has model.TransactionVersion. Without it, each key of MGET, EXISTS and DEL has a request of its own.
-func (s *Server) SetTransactions(isEnabled bool) { s.hasTransactions.Store(isEnabled) }
 
 // SetDirectory is router.Router.SetDirectory.
 func (s *Server) SetDirectory(directory *discovery.Directory) { s.router.SetDirectory(directory) }

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"fmt"
+	"maps"
 	"net"
 	"os/exec"
 	"slices"
@@ -25,7 +26,7 @@ func TestGoRedisWorksWithDefaultOptions(t *testing.T) {
 	require.EqualValues(t, 1, client.Del(ctx, "empty", "missing", "empty").Val())
 	receipt, err := client.Do(ctx, "PUT", "key", "value").Int64Slice()
 	require.NoError(t, err)
-	require.Equal(t, []int64{int64(model.KeyMap{Hash: model.KeyHashSlot, PartitionCount: 6}.FindPartition([]byte("key"))), routertest.Ballot, 6}, receipt)
+	require.Equal(t, []int64{int64(model.KeyMap{Hash: model.KeyHashSlot, PartitionCount: 6}.FindPartition([]byte("key"))), routertest.Ballot, 5}, receipt)
 	require.ErrorContains(t, client.Set(ctx, "key", make([]byte, 8<<20), 0).Err(), "limit is 1048576")
 	require.Contains(t, client.Info(ctx).Val(), "redis_version:")
 }
@@ -51,7 +52,18 @@ func TestMGetReplyIsBounded(t *testing.T) {
 	client, ctx := startServer(t, routertest.Start(t, 6), defaultLimits).newRedisClient(), t.Context()
 	require.NoError(t, client.Set(ctx, "large", make([]byte, model.MaxValueSize), 0).Err())
 	require.Len(t, client.MGet(ctx, slices.Repeat([]string{"missing"}, 5000)...).Val(), 5000)
-	require.ErrorContains(t, client.MGet(ctx, slices.Repeat([]string{"large"}, 5000)...).Err(), "reply is larger")
+	require.ErrorContains(t, client.MGet(ctx, slices.Repeat([]string{"large"}, 5000)...).Err(), "a transaction reads at most")
+
+	// Each partition's share is within that limit.
+	keyMap, keyOfPartition := model.KeyMap{Hash: model.KeyHashSlot, PartitionCount: 6}, map[model.PartitionID]string{}
+	for index := 0; len(keyOfPartition) < keyMap.PartitionCount; index++ {
+		keyOfPartition[keyMap.FindPartition(fmt.Append(nil, index))] = fmt.Sprint(index)
+	}
+	keys := slices.Collect(maps.Values(keyOfPartition))
+	for _, key := range keys {
+		require.NoError(t, client.Set(ctx, key, make([]byte, model.MaxValueSize), 0).Err())
+	}
+	require.ErrorContains(t, client.MGet(ctx, slices.Repeat(keys, 12)...).Err(), "reply is larger")
 }
 
 func TestRedisToolsWork(t *testing.T) {

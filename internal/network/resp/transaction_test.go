@@ -46,7 +46,6 @@ func TestTransactionWithARefusedPartAppliesNothing(t *testing.T) {
 // The nodes of the fixture run each batch in reverse order.
 func TestPipelineKeepsTheOrderOfEachKey(t *testing.T) {
 	f := startFixture(t)
-	f.server.SetTransactions(true)
 	ctx, random := t.Context(), rand.New(rand.NewPCG(1, 0))
 	pipeline, counters := f.newRedisClient().Pipeline(), map[string]int{}
 	var expected []string
@@ -98,7 +97,6 @@ func TestCommandsOnOneKeyShareARequestUnlessItIsRefused(t *testing.T) {
 
 func TestKeysOfOnePartitionShareARequest(t *testing.T) {
 	f := startFixture(t)
-	f.server.SetTransactions(true)
 	client, other := f.dialServer(), f.cluster.FindKey((f.server.router.FindPartition([]byte("a"))+1)%6)
 	for _, test := range [][]string{
 		{"MSET {a}1 x %s y {a}2 z", `\+OK`}, {"MGET {a}2 %s {a}3 {a}1", `\*4`, `\$1`, "z", `\$1`, "y", `\$-1`, `\$1`, "x"},

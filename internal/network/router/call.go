@@ -93,10 +93,6 @@ func (c *Call) isWrite() bool { return c.request.Operation.IsWrite() }
 
 func (c *Call) hasKey() bool { return c.request.Operation.HasKey() }
 
-func (c *Call) scansCollections() bool {
-	return c.request.Operation == wire.OperationScan && len(c.request.Value) > 0 && model.ValueType(c.request.Value[0]).IsCollection()
-}
-
 func (c *Call) getSize() int { return c.request.GetSize() }
 
 func (c *Call) newError(class, cause error) error {

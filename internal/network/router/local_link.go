@@ -21,7 +21,7 @@ type LocalNode interface {
 func (r *Router) SetLocalNode(node LocalNode) { r.localNode = node }
 
 func (l *nodeLink) connectLocally() {
-	local := &connection{inFlight: make(map[uint64]*Call), acceptsTimeout: true}
+	local := &connection{inFlight: make(map[uint64]*Call)}
 	local.sendLocally = l.router.localNode.Connect(func(batch *wire.ResponseBatch) {
 		if len(batch.Responses) <= maxInlineResponseCount {
 			l.handleResponses(local, batch)

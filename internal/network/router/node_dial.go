@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 
-	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -21,12 +20,9 @@ func (r *Router) ListAddresses() (addresses []wire.NodeAddress, servers []int) {
 	return addresses, r.listServers()
 }
 
-// DialNode opens a client connection that the Router does not use, and returns the node's program.
-func (r *Router) DialNode(ctx context.Context, node wire.NodeAddress) (socket net.Conn, software model.Software, err error) {
-	endpoint := *r.endpoint
-	endpoint.OnDial = func(_ string, nodeSoftware model.Software) { software = nodeSoftware }
-	socket, err = endpoint.Dial(ctx, node.Name, node.Address, transport.ChannelClient)
-	return socket, software, err
+// DialNode opens a client connection that the Router does not use.
+func (r *Router) DialNode(ctx context.Context, node wire.NodeAddress) (net.Conn, error) {
+	return r.endpoint.Dial(ctx, node.Name, node.Address, transport.ChannelClient)
 }
 
 // GetContext returns a context that ends at Close.

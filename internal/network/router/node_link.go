@@ -69,10 +69,6 @@ type connection struct {
 	inFlight      map[uint64]*Call
 	inFlightBytes int
 	clock         ClockBound
-	// acceptsTimeout is set if the node's program supports model.WriteTimeoutVersion.
-	acceptsTimeout bool
-	// hasOnlyStrings is set if that program predates model.TransactionVersion. It then ignores the type that a scan selects.
-	hasOnlyStrings bool
 	// responseDue is when the first batch after the last response should have been answered, or 0.
 	responseDue time.Duration
 	// awaitsReading is true from an empty batch until the next response. Writes wait meanwhile.
@@ -196,18 +192,12 @@ func (l *nodeLink) dialNode() {
 		ctx, cancel := context.WithCancel(router.ctx)
 		l.dialStartedAt, l.cancelDial = clock.Now(), cancel
 		router.unlockAndNotify()
-		endpoint := *router.endpoint
-		var nodeSoftware model.Software
-		endpoint.OnDial = func(_ string, software model.Software) { nodeSoftware = software }
-		socket, err := endpoint.Dial(ctx, name, address, transport.ChannelClient)
+		socket, err := router.endpoint.Dial(ctx, name, address, transport.ChannelClient)
 		cancel()
 		router.mutex.Lock()
 		l.dialErr, l.dialStartedAt, l.cancelDial = err, 0, nil
 		if err == nil {
-			l.connection = &connection{
-				socket: socket, inFlight: make(map[uint64]*Call),
-				acceptsTimeout: nodeSoftware.Max >= model.WriteTimeoutVersion, hasOnlyStrings: nodeSoftware.Max < model.TransactionVersion,
-			}
+			l.connection = &connection{socket: socket, inFlight: make(map[uint64]*Call)}
 			l.serving.failingSince = 0
 			go l.receiveResponses(l.connection)
 			return
@@ -261,9 +251,7 @@ func (r *Router) startAttempt(call *Call, connection *connection, now time.Durat
 	request := &call.request
 	route := &r.routes[request.Partition]
 	request.Write.Writer, request.Lag = r.writer, request.Write.Sequence-route.calls.head.call.request.Write.Sequence
-	if request.TimeoutMilliseconds = 0; connection.acceptsTimeout {
-		request.SetTimeout(call.deadline - now)
-	}
+	request.SetTimeout(call.deadline - now)
 	limit := call.decreeDeadline
 	if now >= call.link.lateUntil {
 		limit = min(limit, now+AttemptDuration+connection.getTransferTime())
@@ -367,9 +355,6 @@ func (l *nodeLink) handleResponses(connection *connection, batch *wire.ResponseB
 		switch call := connection.inFlight[response.ID]; {
 		case call == nil: // The call has ended, or has moved to another node.
 		case response.Status == wire.StatusOK:
-			if connection.hasOnlyStrings && call.scansCollections() {
-				response.Keys = nil
-			}
 			l.window.noteSuccess(call.getSize())
 			router.isolation.succeededAt = now
 			router.removeCall(call)

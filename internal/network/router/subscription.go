@@ -190,10 +190,7 @@ func (s *subscription) runStream(ctx context.Context, member config.Meta, leader
 	stream := &routeStream{memberName: member.Name, leaderOnly: leaderOnly}
 	stream.ctx, stream.cancel = context.WithCancel(ctx)
 	defer s.endStream(stream)
-	var hasMemberLists bool
-	endpoint := *s.router.endpoint
-	endpoint.OnDial = func(_ string, software model.Software) { hasMemberLists = software.Max >= model.MembershipVersion }
-	socket, err := endpoint.Dial(stream.ctx, member.Name, member.Address, transport.ChannelRouting)
+	socket, err := s.router.endpoint.Dial(stream.ctx, member.Name, member.Address, transport.ChannelRouting)
 	if err != nil {
 		s.router.mutex.Lock()
 		defer s.router.mutex.Unlock()
@@ -204,10 +201,8 @@ func (s *subscription) runStream(ctx context.Context, member config.Meta, leader
 	defer watchdog.Stop()
 	conn := transport.NewConn(socket)
 	context.AfterFunc(stream.ctx, conn.Close)
-	if hasMemberLists { // The member answers with each newer list.
-		known, _ := s.directory.GetList()
-		conn.Send(cmp.Or(known, &model.MemberList{}))
-	}
+	known, _ := s.directory.GetList()
+	conn.Send(cmp.Or(known, &model.MemberList{})) // The member answers with each newer list.
 	conn.Send(&wire.RoutingRequest{LeaderOnly: leaderOnly})
 	redirects := make(chan struct{}, 1)
 	go s.repeatRequests(stream, redirects, func() {

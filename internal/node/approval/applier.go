@@ -74,8 +74,7 @@ func (a *Applier) GetRequestedDeletion() *model.Deletion { return a.request }
 
 // IsRequestExpired reports whether the requested deletion is older than a lease.
 func (a *Applier) IsRequestExpired() bool {
-	definition := a.env.Identity.Definition
-	return !a.request.IsRetroactive && definition.HasVersion(model.ExpiredDeletionVersion) && a.env.Now() >= a.requestedAt+definition.Settings.Lease
+	return !a.request.IsRetroactive && a.env.Now() >= a.requestedAt+a.env.Identity.Definition.Settings.Lease
 }
 
 // HasRepairedRequestedBlock reports whether the requested deletion has expired, and has a block that is no longer lost.

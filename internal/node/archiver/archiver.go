@@ -92,9 +92,7 @@ func (a *Archiver) GetArchive() *archive.Archive { return a.reader }
 
 // Tick starts the uploads that are due. replicas is sorted by partition.
 func (a *Archiver) Tick(replicas []*replica.Replica, clusterTime model.ClusterTime, revision model.Revision) {
-	if a.batches.clusterTime = clusterTime; a.env.Identity.Definition.HasVersion(model.ArchiveBacklogVersion) {
-		a.batches.revision = revision
-	}
+	a.batches.clusterTime, a.batches.revision = clusterTime, revision
 	a.updateStreams(replicas)
 	a.trimBacklog(replicas)
 	a.trimFormerStreams()

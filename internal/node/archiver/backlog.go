@@ -54,7 +54,7 @@ func (a *Archiver) trimBacklog(replicas []*replica.Replica) {
 			}
 		}
 	}
-	if now >= a.cursorsRequestedAt+cursorRequestInterval && a.exchangesCursors() {
+	if now >= a.cursorsRequestedAt+cursorRequestInterval {
 		a.cursorsRequestedAt = now
 		for _, server := range slices.Sorted(maps.Keys(requests)) {
 			a.sendMessage(server, &wire.ArchiveProgress{Requested: requests[server]})
@@ -62,9 +62,7 @@ func (a *Archiver) trimBacklog(replicas []*replica.Replica) {
 	}
 	// One flush can release a whole memory table.
 	excess := a.backlog.LimitSize(2*a.getBufferLimit(), func(partition model.PartitionID) bool { return a.byPartition[partition] != nil })
-	if a.env.Identity.Definition.HasVersion(model.ArchiveSpoolVersion) {
-		a.spool.AddItems(excess, 2*a.getBufferLimit())
-	}
+	a.spool.AddItems(excess, 2*a.getBufferLimit())
 }
 
 // isItemVoid reports whether a seal excludes every entry of item. A server's cursor passes those only with its next write.
@@ -78,10 +76,6 @@ func isItemVoid(item *replica.ReleasedEntries, replicas []*replica.Replica) bool
 	}
 	record := replicas[index].GetRecord()
 	return !slices.ContainsFunc(item.Entries, func(entry model.Entry) bool { return !record.IsVoid(entry.Position()) })
-}
-
-func (a *Archiver) exchangesCursors() bool {
-	return a.env.Identity.Definition.HasVersion(model.ArchiveBacklogVersion)
 }
 
 // HandleProgress handles the message of another node's Archiver.
@@ -113,7 +107,7 @@ func (a *Archiver) isBacklogLarge() bool {
 
 // maybeUploadUnclaimedItem stores, as segments, entries that no server has: the partition is dead, or its server is a newer copy.
 func (a *Archiver) maybeUploadUnclaimedItem() {
-	if a.isUploadingUnclaimedItem || a.batches.failure.err != nil || !a.exchangesCursors() {
+	if a.isUploadingUnclaimedItem || a.batches.failure.err != nil {
 		return
 	}
 	item := a.backlog.TakeUnclaimedItem(a.env.Now(), claimTimeout)

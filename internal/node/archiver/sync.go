@@ -49,7 +49,7 @@ func (a *Archiver) StartSync() {
 // IsSyncAwaitingBacklog reports whether the archive may lack entries that the node had released before the last sync. They
 // can fill a gap before the start of their server's stream.
 func (a *Archiver) IsSyncAwaitingBacklog() bool {
-	return a.exchangesCursors() && (a.backlog.HasAwaitedItem() || a.spool.HasAwaitedItem())
+	return a.backlog.HasAwaitedItem() || a.spool.HasAwaitedItem()
 }
 
 // PollSync continues the last sync, and returns the partitions that are done.

@@ -44,17 +44,9 @@ type Shared struct {
 	RestoreFlushSize int64
 }
 
-// IsRunning reports whether the copy of record on node counts as running. Before model.AwaitedCopyVersion, only a role or
-// a reply to a repair shows that.
+// IsRunning reports whether the copy of record on node counts as running.
 func (s *Shared) IsRunning(record *model.Record, node model.NodeID) bool {
-	holder := record.FindCopy(node)
-	if node == s.Node || holder == nil {
-		return node == s.Node
-	}
-	if s.Identity.Definition.HasVersion(model.AwaitedCopyVersion) {
-		return !slices.Contains(s.DownNodes, node)
-	}
-	return holder.Role != model.RoleNone || s.Tables.HasRepliedRecently(node)
+	return node == s.Node || record.FindCopy(node) != nil && !slices.Contains(s.DownNodes, node)
 }
 
 // RetryInterval is how long a replica waits for an answer before it repeats a message.

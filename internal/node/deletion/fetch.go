@@ -26,7 +26,7 @@ type fetchState struct {
 // that deletion's whole range.
 func (s *Set) IsFetching() bool {
 	s.listDeletions()
-	return s.cache.nextQuery != nil && s.env.Identity.Definition.HasVersion(model.DeletionQueryVersion)
+	return s.cache.nextQuery != nil
 }
 
 // TakeQuery returns the query that a server must send now, or nil.

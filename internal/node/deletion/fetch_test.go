@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/node/component"
 	"github.com/pinecrest-freight/salvor/internal/node/component/componenttest"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -20,13 +19,9 @@ func TestServerFetchesTheKeySetsThatTheRecordHasDropped(t *testing.T) {
 	}
 	whole.KeySets = []model.DeletedKeySet{{File: block.File, SparedHashes: []uint64{table.HashKey([]byte("intact"))}}}
 	set := newTestSet(view)
-	set.env = &component.Shared{Identity: &model.Identity{Definition: &model.Definition{Version: model.DeletionQueryVersion - 1}}}
 	isRefused := func(key string) bool {
 		return set.NeedsDeletedRange(&wire.Request{Operation: wire.OperationGet, Key: []byte(key)})
 	}
-	require.Nil(t, set.TakeQuery(0))
-
-	set.env.Identity.Definition.Version++
 	query := set.TakeQuery(0)
 	require.Equal(t, &wire.DeletionQuery{Sequence: 1, Ballot: 5}, query)
 	require.Nil(t, set.TakeQuery(1))

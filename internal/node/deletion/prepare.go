@@ -4,12 +4,11 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/storage/engine"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 )
 
 // maxDeletionSize bounds the encoding of one deletion, which stays in the record, and maxKeySetSize separately that of its key sets
-// or of one of their pages.
+// in the record, or of one of their pages.
 const maxDeletionSize, maxKeySetSize = 256 << 10, 128 << 10
 
 // PrepareDeletion calls done with a deletion of blocks from the present checkpoint, and its pages. The deletion may be nil
@@ -23,18 +22,10 @@ func (s *Set) PrepareDeletion(blocks []model.LostBlock, done func(*model.Deletio
 		}
 		deletion := s.newDeletion(blocks, segments)
 		readable := table.HideLostBlocks(manifest, deletion.Blocks, getGapKind(deletion), deletion.FilterSegments...)
-		maxSize, ballot := maxKeySetSize, s.replica.GetBallot()
-		mayUsePages := s.env.Identity.Definition.HasVersion(model.DeletionQueryVersion)
-		if mayUsePages {
-			maxSize = engine.UnlimitedKeySetSize
-		}
-		s.env.Tables.DescribeDeletedKeys(s.partition, readable, deletion.Blocks, maxSize, func(sets []model.DeletedKeySet) {
+		ballot := s.replica.GetBallot()
+		s.env.Tables.DescribeDeletedKeys(s.partition, readable, deletion.Blocks, func(sets []model.DeletedKeySet) {
 			deletion.KeySets = sets
-			var pages []model.KeySetPage
-			if mayUsePages {
-				pages = moveKeySetsToPages(deletion, ballot, s.PageSize)
-			}
-			done(deletion, pages, nil)
+			done(deletion, moveKeySetsToPages(deletion, ballot, s.PageSize), nil)
 		})
 	})
 }

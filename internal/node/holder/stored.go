@@ -22,7 +22,7 @@ type catalog struct {
 	// EarlierConfirmed is as in wire.HeldLogListing. EarlierLoss is a Loss that now concerns only those epochs.
 	EarlierConfirmed []model.Revision
 	EarlierLoss      string
-	// Owner is nil before model.HeldLogOwnerVersion.
+	// Owner is nil before cluster version 5.
 	Owner *Owner
 }
 

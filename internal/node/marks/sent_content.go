@@ -17,8 +17,8 @@ type sentContent struct {
 	// newest is that of the last mark. The outbox refers to it until the batch of events ends.
 	newest     model.MarkContent
 	unsentKeys []byte
-	// keysLSN is the last mark that took unsentKeys, and bareLSN the last one without content.
-	keysLSN, bareLSN wal.LSN
+	// keysLSN is the last mark that took unsentKeys.
+	keysLSN wal.LSN
 }
 
 // AddKeys has the next marks carry the keys of an entry that the node has assigned. It adds all or none, because a report takes those of
@@ -48,11 +48,7 @@ func (s *Sender) AddKeys(partition model.PartitionID, entry *model.Entry) {
 func (s *Sender) fillContent(holder *holderProgress, exchange *wire.MarkExchange) {
 	content := &holder.content
 	newest := &content.newest
-	if !s.env.Replicas.Identity.Definition.HasVersion(model.MarkContentVersion) {
-		content.bareLSN, exchange.Content = holder.sent, model.MarkContent{}
-		return
-	}
-	if newest.Scope = model.MarkScopeUnreleased; holder.confirmed <= content.bareLSN {
+	if newest.Scope = model.MarkScopeUnreleased; holder.confirmed == 0 {
 		newest.Scope = model.MarkScopeAll
 	}
 	newest.Decrees = newest.Decrees[:0]

@@ -66,9 +66,7 @@ func (o owner) DeleteAbandonedTables() { o.deleteAbandonedTables() }
 
 func (o owner) HandleOfferFetched() {
 	o.follower.next.LowSpace = o.env.Tables.IsSpaceLow(o.log.manifest)
-	if o.env.Identity.Definition.HasVersion(model.SpaceLevelVersion) {
-		o.follower.next.SpaceLevel = uint8(o.env.Tables.GetSpace(o.log.manifest))
-	}
+	o.follower.next.SpaceLevel = uint8(o.env.Tables.GetSpace(o.log.manifest))
 	o.forceAck()
 }
 

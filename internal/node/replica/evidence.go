@@ -58,7 +58,7 @@ func (r *Replica) GetEvidence(epoch model.Epoch, member model.Member) model.Evid
 		}
 	}
 	evidence.IsUnprepared = r.prepared < min(evidence.GetPrepared().Decree, log.getIntactEnd())
-	if len(evidence.LostBlocks) > 0 && r.grant.Role.IsServer() && r.env.Identity.Definition.HasVersion(model.AwaitedCopyVersion) {
+	if len(evidence.LostBlocks) > 0 && r.grant.Role.IsServer() {
 		var salvager *salvage.Salvager
 		if r.primary != nil {
 			salvager = &r.primary.salvager

@@ -77,9 +77,7 @@ func (r *Replica) sendAck() {
 	if r.installer.LacksSpaceForMerge() {
 		ack.Prepared = 0
 	}
-	if r.env.Identity.Definition.HasVersion(model.SpaceLevelVersion) {
-		ack.FreeBytes, ack.Declined = r.env.FreeBytes, r.installer.GetDeclinedOffer()
-	}
+	ack.FreeBytes, ack.Declined = r.env.FreeBytes, r.installer.GetDeclinedOffer()
 	r.installer.ReportOffers(&ack)
 	outbox := r.env.GetOutbox(follower.primary.Node, 0)
 	outbox.Acks = append(outbox.Acks, ack)

@@ -25,9 +25,8 @@ func (r *Replica) ReportReturnedWrites(isLost func(model.Position) bool) {
 	for count := range len(r.log.entries) + 1 {
 		if position := r.log.getPrefixPosition(count); position.Decree > 0 && isLost(position) {
 			found := r.newContradiction(count - 1)
-			if found.IsCovered = true; r.env.Identity.Definition.HasVersion(model.ReturnedWritesVersion) {
-				r.env.StoreContradiction(found, func() {})
-			}
+			found.IsCovered = true
+			r.env.StoreContradiction(found, func() {})
 			return
 		}
 	}

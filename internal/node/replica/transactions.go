@@ -84,11 +84,6 @@ func (o owner) CheckKey(key []byte) error {
 	return nil
 }
 
-// HasVersion implements kv.Log.
-func (o owner) HasVersion(version model.ClusterVersion) bool {
-	return o.env.Identity.Definition.HasVersion(version)
-}
-
 // lossMark is the result of GetLossMark for record and manifest.
 type lossMark struct {
 	record   *model.Record

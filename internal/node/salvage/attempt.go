@@ -51,9 +51,7 @@ func (s *Salvager) askDonor() {
 	s.phase, s.deadline = phaseAsking, s.env.Now()+s.getTimeout()
 	switch {
 	case attempt.donor != model.ArchiveNode:
-		if s.env.Identity.Definition.HasVersion(model.DonationCandidateVersion) {
-			s.requestID = cmp.Or(s.requestID, uint64(s.env.GetWallTime())) + 1 // An earlier role has used lower ones.
-		}
+		s.requestID = cmp.Or(s.requestID, uint64(s.env.GetWallTime())) + 1 // An earlier role has used lower ones.
 		s.replica.RequestSalvageEntries(attempt.donor, wire.EntryRequest{
 			After: s.end.Decree, Through: attempt.through, ID: s.requestID, Candidate: attempt.candidate,
 		})

@@ -85,7 +85,7 @@ type Salvager struct {
 	// unfetchedSize is what that fetch has lacked since fetchedAt.
 	unfetchedSize int64
 	fetchedAt     time.Duration
-	// requestID is that of the last request to a node, or 0 before model.DonationCandidateVersion.
+	// requestID is that of the last request to a node.
 	requestID uint64
 	// failures lists, by node, the failures since the start of the last finished round.
 	failures []failure

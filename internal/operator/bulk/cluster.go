@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -61,8 +60,6 @@ func (c *Cluster) executeRequest(ctx context.Context, request router.Request, tr
 		switch {
 		case ctx.Err() != nil:
 			return nil, context.Cause(ctx)
-		case strings.HasSuffix(err.Error(), fmt.Sprintf("operation %d is unknown", request.Operation)):
-			return nil, fmt.Errorf("%w; upgrade the cluster to version %d first", err, model.BulkVersion)
 		case !isTransient:
 			return nil, err
 		case time.Since(startedAt) >= c.Wait:

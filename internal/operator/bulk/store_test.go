@@ -36,15 +36,14 @@ type memoryPartition struct {
 	losses   model.LossState
 }
 
-func (p *memoryPartition) GetLogEntries() ([]model.Entry, int)  { return p.entries, len(p.entries) }
-func (p *memoryPartition) GetManifest() *model.Manifest         { return &p.manifest }
-func (p *memoryPartition) GetReadManifest() *model.Manifest     { return &p.manifest }
-func (p *memoryPartition) GetBallot() model.Ballot              { return 1 }
-func (p *memoryPartition) GetNextDecree() model.Decree          { return model.Decree(len(p.entries) + 1) }
-func (p *memoryPartition) CheckKey([]byte) error                { return nil }
-func (p *memoryPartition) HasVersion(model.ClusterVersion) bool { return true }
-func (p *memoryPartition) GetLossMark() uint64                  { return p.lossMark }
-func (p *memoryPartition) GetLossState() model.LossState        { return p.losses }
+func (p *memoryPartition) GetLogEntries() ([]model.Entry, int) { return p.entries, len(p.entries) }
+func (p *memoryPartition) GetManifest() *model.Manifest        { return &p.manifest }
+func (p *memoryPartition) GetReadManifest() *model.Manifest    { return &p.manifest }
+func (p *memoryPartition) GetBallot() model.Ballot             { return 1 }
+func (p *memoryPartition) GetNextDecree() model.Decree         { return model.Decree(len(p.entries) + 1) }
+func (p *memoryPartition) CheckKey([]byte) error               { return nil }
+func (p *memoryPartition) GetLossMark() uint64                 { return p.lossMark }
+func (p *memoryPartition) GetLossState() model.LossState       { return p.losses }
 
 type fixedClock struct{ kv.Clock }
 

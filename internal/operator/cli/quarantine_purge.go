@@ -106,9 +106,6 @@ func listPartitionsInNeed(o operation, items []api.QuarantineItem) (partitions [
 		}
 		return nil
 	}}
-	if options.HasTransactions, err = hasTransactions(o); err != nil {
-		return nil, err
-	}
 	for _, id := range slices.Sorted(maps.Keys(itemsByPartition)) {
 		err := errNeeded // The diagnosis may lack the loss of an unreported item.
 		if !slices.ContainsFunc(itemsByPartition[id], func(item api.QuarantineItem) bool { return item.IsUnreported }) {

@@ -72,11 +72,6 @@ func openReplayStore(o operation) (*router.Router, error) {
 	}), nil
 }
 
-func hasTransactions(o operation) (bool, error) {
-	settings, err := o.client.GetSettings(o.Context())
-	return err == nil && settings.ClusterVersion >= model.TransactionVersion, err
-}
-
 // runReplay completes options for items, which belong to one partition, and runs the replay.
 func runReplay(o operation, items []api.QuarantineItem, options *replay.Options) error {
 	if len(items) == 0 {
@@ -98,9 +93,6 @@ func replayQuarantine(o operation, list *api.QuarantineList, options replay.Opti
 		return err
 	}
 	defer store.Close()
-	if options.HasTransactions, err = hasTransactions(o); err != nil {
-		return err
-	}
 	itemsByPartition := map[model.PartitionID][]api.QuarantineItem{}
 	for _, item := range list.Items {
 		itemsByPartition[item.Partition] = append(itemsByPartition[item.Partition], item)

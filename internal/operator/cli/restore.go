@@ -72,7 +72,7 @@ archive's key hash. Its nodes read the store themselves, and go on after --wait.
 		}
 		if status, err := o.client.GetStatus(o.Context()); err != nil {
 			return err
-		} else if err := request.CheckVersion(status.ClusterVersion); err != nil { // A leader of an earlier release does not check it.
+		} else if err := request.CheckVersion(status.ClusterVersion); err != nil {
 			return err
 		}
 		if err := o.client.Restore(o.Context(), request); err != nil {

@@ -118,18 +118,6 @@ func TestInheritedValueNeedsAReviewWithALimitedCredential(t *testing.T) {
 	require.Equal(t, "undecidable changed_since", p.replayItems(Options{}))
 }
 
-func TestPlainExpiryStaysPlainBeforeALossAndBeforeTheUpgrade(t *testing.T) {
-	p := newTestPartition(t)
-	defer p.cluster.Close()
-	p.runScript("SET k old, PEXPIREAT k 8000")
-	p.version = model.AnnotationVersion - 1
-	p.loseWrites("SET k new", false)
-	p.runScript("PEXPIREAT k 9000, PERSIST k, PERSIST k, SET k last KEEPTTL")
-	for _, entry := range p.entries {
-		require.Equal(t, model.EntrySet, entry.Kind)
-	}
-}
-
 func TestLostExpiryBetweenTwoApprovalsSupersedesNoAssignment(t *testing.T) {
 	for _, test := range []struct {
 		first, second string
@@ -303,9 +291,6 @@ func TestSkippedWriteIsStoredOnceForEachApproval(t *testing.T) {
 	}
 	require.Zero(t, countEntries())
 	p.loseWrites("SET other x", false)
-	p.version = model.AnnotationVersion - 1
-	require.Zero(t, countEntries())
-	p.version = model.AnnotationVersion
 	for _, expected := range []int{6, 5} { // The second time, the first entry of s keeps both of its flags.
 		require.Equal(t, expected, countEntries())
 		p.flushLog()

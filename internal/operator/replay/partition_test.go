@@ -34,7 +34,6 @@ type testPartition struct {
 	// lastDecree is that of the last entry, or of the last approved loss.
 	lastDecree model.Decree
 	lossMark   uint64
-	version    model.ClusterVersion
 	approvals  []api.Event
 	// isLimited refuses transactions, like a credential with limits.
 	isLimited    bool
@@ -44,22 +43,21 @@ type testPartition struct {
 // newTestPartition returns an empty partition at the cluster time 1000. The caller closes its cluster.
 func newTestPartition(t require.TestingT) *testPartition {
 	p := &testPartition{
-		fixture: newFixture(nil), t: t, cluster: enginetest.NewMemoryCluster(t, 4096, 1), manifest: &model.Manifest{}, version: model.MaxClusterVersion,
+		fixture: newFixture(nil), t: t, cluster: enginetest.NewMemoryCluster(t, 4096, 1), manifest: &model.Manifest{},
 	}
 	p.env = kv.Environment{Clock: p, Tables: p.cluster.Nodes[0].Engine, CommittedTime: 1000}
 	p.machine = kv.NewMachine(&p.env, enginetest.Partition, p)
 	return p
 }
 
-func (p *testPartition) GetLogEntries() ([]model.Entry, int)          { return p.entries, len(p.entries) }
-func (p *testPartition) GetManifest() *model.Manifest                 { return p.manifest }
-func (p *testPartition) GetReadManifest() *model.Manifest             { return p.manifest }
-func (p *testPartition) GetBallot() model.Ballot                      { return lastBallot }
-func (p *testPartition) GetNextDecree() model.Decree                  { return p.lastDecree + 1 }
-func (p *testPartition) CheckKey([]byte) error                        { return nil }
-func (p *testPartition) GetLossMark() uint64                          { return p.lossMark }
-func (p *testPartition) GetLossState() model.LossState                { return model.LossState{} }
-func (p *testPartition) HasVersion(version model.ClusterVersion) bool { return p.version >= version }
+func (p *testPartition) GetLogEntries() ([]model.Entry, int) { return p.entries, len(p.entries) }
+func (p *testPartition) GetManifest() *model.Manifest        { return p.manifest }
+func (p *testPartition) GetReadManifest() *model.Manifest    { return p.manifest }
+func (p *testPartition) GetBallot() model.Ballot             { return lastBallot }
+func (p *testPartition) GetNextDecree() model.Decree         { return p.lastDecree + 1 }
+func (p *testPartition) CheckKey([]byte) error               { return nil }
+func (p *testPartition) GetLossMark() uint64                 { return p.lossMark }
+func (p *testPartition) GetLossState() model.LossState       { return model.LossState{} }
 func (p *testPartition) EstimateClusterTime() (model.ClusterTime, bool) {
 	return p.env.CommittedTime, true
 }
@@ -227,7 +225,7 @@ func (p *testPartition) loseRequests(runWrites func(), isFlushed bool) *api.Loss
 func (p *testPartition) replayItems(options Options) string {
 	var results []Result
 	options.Quarantine, options.Store, options.Items, options.Approvals = p, p, p.items, p.approvals
-	options.HasTransactions, options.Report = p.HasVersion(model.TransactionVersion), func(result Result) error {
+	options.Report = func(result Result) error {
 		if results = append(results, result); result.Outcome == OutcomeUndecidable && result.Reason == "" {
 			return fmt.Errorf("%+v has no reason", result)
 		}

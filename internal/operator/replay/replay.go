@@ -110,8 +110,6 @@ type Options struct {
 	DryRun, CommittedOnly bool
 	// AppliesPartialTransactions applies what a checkpoint has of a transaction, even if a lost block may have another of its keys.
 	AppliesPartialTransactions bool
-	// HasTransactions is set from model.TransactionVersion on. Each checkpoint is then read twice.
-	HasTransactions bool
 	// Report receives each result. Its error ends the replay.
 	Report func(Result) error
 }
@@ -152,10 +150,8 @@ func (r *lossReplay) replayWrites(ctx context.Context) error {
 	r.addTransactionKeys(entries)
 	checkpoints, keysByDecree := r.listCheckpoints(), map[model.Decree]string{}
 	for _, c := range checkpoints {
-		if r.HasTransactions {
-			if err := r.readOwnedRecords(ctx, c, keysByDecree); err != nil {
-				return err
-			}
+		if err := r.readOwnedRecords(ctx, c, keysByDecree); err != nil {
+			return err
 		}
 	}
 	if err := r.findResends(ctx, r.listLookups(entries, checkpoints)); err != nil {

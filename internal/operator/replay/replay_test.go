@@ -24,7 +24,7 @@ type version struct {
 	decree model.Decree
 }
 
-// fixture is a Store and a Quarantine. Its loss is that of the decrees 11 to 100.
+// fixture is a Quarantine, and a Store whose credential permits only plain requests. Its loss is that of the decrees 11 to 100.
 type fixture struct {
 	mutex sync.Mutex
 	keys  map[string]version
@@ -68,6 +68,8 @@ func (f *fixture) Execute(_ context.Context, request router.Request) (*wire.Resp
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	switch current, hasRecord := f.keys[string(request.Key)]; {
+	case request.Operation.HasTransaction():
+		return nil, router.ErrForbidden
 	case request.Operation == wire.OperationGet:
 		return &wire.Response{Found: current.value != "", Value: []byte(current.value)}, nil
 	case request.Options.Condition != wire.ConditionUnchanged: // No key has an expiry.

@@ -159,7 +159,7 @@ func (r *lossReplay) sendWrite(ctx context.Context, write *candidate) (Outcome, 
 		}
 	}
 	// An unchanged key does not suffice after a contradiction, nor an equal one after the replay of another approval.
-	if r.HasTransactions && !write.isInferred && !write.isUncertain && (write.loss.LastBallot != 0 || r.mayLackLaterWrites(write)) {
+	if !write.isInferred && !write.isUncertain && (write.loss.LastBallot != 0 || r.mayLackLaterWrites(write)) {
 		result, err := r.sendAsTransaction(ctx, write)
 		if err != nil || result.Outcome == OutcomeApplied ||
 			result.Reason == model.ReplayUnrecordedWrite.String() || result.Reason == model.ReplayOtherLoss.String() {
@@ -175,7 +175,7 @@ func (r *lossReplay) sendWrite(ctx context.Context, write *candidate) (Outcome, 
 		return OutcomeUndecidable, nil
 	case response.Verdict == wire.VerdictHolds:
 		return OutcomeApplied, nil
-	case response.Verdict == wire.VerdictFails && write.isInferred && write.loss.LastBallot != 0 && r.HasTransactions:
+	case response.Verdict == wire.VerdictFails && write.isInferred && write.loss.LastBallot != 0:
 		return r.decideInheritedKey(ctx, write) // The writes before the approval of a contradiction have no inheritance.
 	case response.Verdict == wire.VerdictFails && write.isInferred:
 		return OutcomeChanged, nil
@@ -247,7 +247,7 @@ func (r *lossReplay) decideInheritedKey(ctx context.Context, write *candidate) (
 // decideChangedKey finds whether a later write has superseded write. The change may be the replay or the resend of an earlier lost write,
 // or that of one element, which leaves the others that write would have removed.
 func (r *lossReplay) decideChangedKey(ctx context.Context, write *candidate) (Outcome, error) {
-	if r.HasTransactions && !write.isInferred {
+	if !write.isInferred {
 		switch result, err := r.sendAsTransaction(ctx, write); {
 		case err != nil:
 			return "", err

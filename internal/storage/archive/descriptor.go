@@ -35,10 +35,10 @@ func (a *Archive) PutDescriptor(definition *model.Definition) error {
 	if definition.KeyHash == model.KeyHashSlot {
 		fields = slotPrefix + fields
 	}
-	isRestored := definition.RestoreSource != nil && definition.HasVersion(model.KeyHashVersion)
+	isRestored := definition.RestoreSource != nil
 	if isRestored {
 		fields = restoredPrefix + fields
-	} else if definition.KeyHash != model.KeyHashSlot && definition.HasVersion(model.KeyHashVersion) {
+	} else if definition.KeyHash != model.KeyHashSlot {
 		fields = versionPrefix + fields
 	}
 	err := a.putObject(fmt.Sprintf("%s/%d_%s", descriptorDirectory, FormatVersion, fields), encodeEnvelope(&LogHeader{}))

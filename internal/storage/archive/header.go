@@ -29,7 +29,7 @@ type LogHeader struct {
 	Cursors []Cursor
 	// CompleteAt is a wall time of the writer at which it had committed no entry beyond Cursors, or 0.
 	CompleteAt int64
-	// Revision is that of the last assignment of the writer of a batch. It needs model.ArchiveBacklogVersion.
+	// Revision is that of the last assignment of the writer of a batch.
 	Revision model.Revision
 	// SealedEnds, in the order of partitions, and SealedAt are a wire.SealedEnds.
 	SealedEnds []model.SealedEnd

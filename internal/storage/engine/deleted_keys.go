@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"math"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -11,19 +10,15 @@ import (
 // The primary that requests a deletion describes its keys without reference to a table. A copy with other tables then deletes
 // exactly those of its own keys.
 
-const (
-	// hashSize and keySetOverhead bound the encoding of one hash, and of the rest of a model.DeletedKeySet besides its filter.
-	hashSize, keySetOverhead = 9, 40
-	// UnlimitedKeySetSize is the maxSize of model.DeletionQueryVersion. It also permits DeletedKeySet.UndecidedRanges.
-	UnlimitedKeySetSize = math.MaxInt
-)
+// hashSize bounds the encoding of one hash.
+const hashSize = 9
 
-// DescribeDeletedKeys returns the key sets of blocks, up to an encoding of maxSize bytes. In readable, those blocks are hidden.
+// DescribeDeletedKeys returns the key sets of blocks. In readable, those blocks are hidden.
 // It omits each set that it cannot read.
 func (e *Engine) DescribeDeletedKeys(
-	partition model.PartitionID, readable *model.Manifest, blocks []model.LostBlock, maxSize int, done func([]model.DeletedKeySet),
+	partition model.PartitionID, readable *model.Manifest, blocks []model.LostBlock, done func([]model.DeletedKeySet),
 ) {
-	if len(blocks) == 0 || maxSize < keySetOverhead {
+	if len(blocks) == 0 {
 		done(nil)
 		return
 	}
@@ -40,24 +35,22 @@ func (e *Engine) DescribeDeletedKeys(
 	finish := func(isComplete bool) {
 		var sets []model.DeletedKeySet
 		if isComplete {
-			if sets = append(sets, set); maxSize != UnlimitedKeySetSize {
-				maxSize -= keySetOverhead + getKeySetSize(&set)
-			}
+			sets = append(sets, set)
 		}
-		e.DescribeDeletedKeys(partition, readable, others, maxSize, func(later []model.DeletedKeySet) { done(append(sets, later...)) })
+		e.DescribeDeletedKeys(partition, readable, others, func(later []model.DeletedKeySet) { done(append(sets, later...)) })
 		unpin()
 	}
 	ranges := model.JoinBlockKeys(own)
-	e.fillKeySet(partition, readable, ranges, &set, maxSize-keySetOverhead, func(isComplete bool) {
-		if isComplete || maxSize != UnlimitedKeySetSize {
-			finish(isComplete)
+	e.fillKeySet(partition, readable, ranges, &set, func(isComplete bool) {
+		if isComplete {
+			finish(true)
 			return
 		}
 		overlapping := slices.DeleteFunc(e.GetLocatedBlocks(partition, readable), func(lost model.LostBlock) bool {
 			return lost.IsIn(readable.AcceptedBlocks) || !ranges.Overlaps(lost.Keys)
 		})
 		set = model.DeletedKeySet{File: set.File, UndecidedRanges: model.JoinBlockKeys(overlapping)}
-		e.fillKeySet(partition, table.HideLostBlocks(readable, overlapping, table.GapDeleted), ranges, &set, maxSize, finish)
+		e.fillKeySet(partition, table.HideLostBlocks(readable, overlapping, table.GapDeleted), ranges, &set, finish)
 	})
 }
 
@@ -68,21 +61,21 @@ func getKeySetSize(set *model.DeletedKeySet) int {
 // fillKeySet gives set the smaller of its two forms. The block of a large table spans few other keys, and a small table has a
 // small filter.
 func (e *Engine) fillKeySet(
-	partition model.PartitionID, readable *model.Manifest, ranges []model.KeyRange, set *model.DeletedKeySet, maxSize int, done func(isComplete bool),
+	partition model.PartitionID, readable *model.Manifest, ranges []model.KeyRange, set *model.DeletedKeySet, done func(isComplete bool),
 ) {
 	filtered := *set
 	e.RunWithRepair(&e.buildPool, func() (err error) {
-		filtered.Filter, err = e.Store.ReadGapFilter(partition, readable, set.File, maxSize)
+		filtered.Filter, err = e.Store.ReadGapFilter(partition, readable, set.File)
 		return err
 	}, func(error) { // An unreadable filter is empty.
 		e.visitRanges(partition, readable, ranges, func(key []byte, _ model.Decree) bool {
 			keyHash := table.HashKey(key)
 			for _, form := range [...]*model.DeletedKeySet{set, &filtered} {
-				if getKeySetSize(form) <= maxSize && table.PassesFilter(form.Filter, keyHash) {
+				if table.PassesFilter(form.Filter, keyHash) {
 					form.SparedHashes = append(form.SparedHashes, keyHash)
 				}
 			}
-			return min(getKeySetSize(set), getKeySetSize(&filtered)) <= maxSize
+			return true
 		}, func(isComplete bool, _ error) {
 			if getKeySetSize(&filtered) < getKeySetSize(set) {
 				*set = filtered

@@ -16,12 +16,12 @@ import (
 )
 
 // describeLostBlocks returns the deletion of the lost blocks of manifest, which are in one file.
-func describeLostBlocks(n *enginetest.Node, manifest *model.Manifest, maxSize int) engine.MissedDeletion {
+func describeLostBlocks(n *enginetest.Node, manifest *model.Manifest) engine.MissedDeletion {
 	n.ScrubManifest(manifest, false)
 	missed := engine.MissedDeletion{Blocks: n.GetLostBlocks(enginetest.Partition, manifest), Through: 2000}
 	n.Cluster.RunCall(func(finish func()) {
 		readable := table.HideLostBlocks(manifest, missed.Blocks, table.GapDeleted)
-		n.DescribeDeletedKeys(enginetest.Partition, readable, missed.Blocks, maxSize, func(sets []model.DeletedKeySet) {
+		n.DescribeDeletedKeys(enginetest.Partition, readable, missed.Blocks, func(sets []model.DeletedKeySet) {
 			if len(sets) > 0 {
 				missed.Keys = &sets[0]
 			}
@@ -54,7 +54,7 @@ func TestKeySetDeletesTheSameKeysFromOtherTables(t *testing.T) {
 		for range random.IntN(6) { // These may hold the index or the filter.
 			n.DamageBlock(file, 1+random.Int64N(enginetest.GetLayout(file).BlockCount-1))
 		}
-		missed := describeLostBlocks(n, manifest, 128<<10)
+		missed := describeLostBlocks(n, manifest)
 		require.NotNil(t, missed.Keys, "seed %d", seed)
 		expected, err := n.ScanPairs(n.BuildManifest(manifest, nil, missed.Blocks...), "", len(entries))
 		require.NoError(t, err)
@@ -68,30 +68,13 @@ func TestKeySetDeletesTheSameKeysFromOtherTables(t *testing.T) {
 	}
 }
 
-func TestKeySetIsOmittedUnlessItIsComplete(t *testing.T) {
-	n := newSalvageNode(t)
-	manifest := n.BuildRuns(generateSparseRuns())
-	n.DamageBlock(manifest.Files[0], 0)
-	require.Nil(t, describeLostBlocks(n, manifest, 200).Keys)
-
-	lost := n.GetLostBlocks(enginetest.Partition, manifest)
-	n.DamageBlock(manifest.Files[1], 5)
-	n = n.Restart()
-	n.Cluster.RunCall(func(finish func()) {
-		n.DescribeDeletedKeys(enginetest.Partition, table.HideLostBlocks(manifest, lost, table.GapDeleted), lost, 128<<10, func(sets []model.DeletedKeySet) {
-			require.Empty(t, sets)
-			finish()
-		})
-	})
-}
-
 // The key was written again after the first deletion, and the second has no key set.
 func TestMissedDeletionDoesNotHideALaterLostRange(t *testing.T) {
 	n := newSalvageNode(t)
 	older, updates := generateSparseRuns()
 	manifest, stale := n.BuildRuns(older, updates), n.BuildRuns(older)
 	n.DamageBlock(manifest.Files[0], 0)
-	missed := describeLostBlocks(n, manifest, 128<<10)
+	missed := describeLostBlocks(n, manifest)
 	request := engine.BuildRequest{Base: stale, Readable: stale, Entries: numberEntries(3000, slices.Clone(updates[:1]))}
 	request.LoseRanges(engine.MissedDeletion{Blocks: missed.Blocks, Through: 4000})
 	_, _, err := n.GetValue(buildWithMissedDeletion(t, n, request, missed), string(updates[0].Key))
@@ -111,7 +94,7 @@ func TestKeySetBesideAnotherLostBlockKeepsEveryIntactKey(t *testing.T) {
 			func(lost model.LostBlock) bool { return lost.File != manifest.Files[seed%2].ID })}
 		readable := table.HideLostBlocks(manifest, missed.Blocks, table.GapDeleted)
 		n.Cluster.RunCall(func(finish func()) {
-			n.DescribeDeletedKeys(enginetest.Partition, readable, missed.Blocks, engine.UnlimitedKeySetSize, func(sets []model.DeletedKeySet) {
+			n.DescribeDeletedKeys(enginetest.Partition, readable, missed.Blocks, func(sets []model.DeletedKeySet) {
 				require.Len(t, sets, 1)
 				missed.Keys = &sets[0]
 				finish()
@@ -147,7 +130,7 @@ func TestMissedDeletionOverTheCopysOwnLostBlock(t *testing.T) {
 		manifest := n.BuildRuns(older, updates)
 		stale := n.BuildRuns([][][]model.Entry{{older}, {older, updates}, {older, updates[:5], updates[5:]}}[seed%3]...)
 		n.DamageBlock(manifest.Files[0], 0)
-		missed := describeLostBlocks(n, manifest, engine.UnlimitedKeySetSize)
+		missed := describeLostBlocks(n, manifest)
 		approved := n.BuildManifest(manifest, nil, missed.Blocks...)
 		file, block := stale.Files[seed/3%2*(len(stale.Files)-1)], int64(seed/6)
 		n.DamageBlock(file, block)

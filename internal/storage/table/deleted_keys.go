@@ -29,15 +29,15 @@ func IsKeyDeleted(set *model.DeletedKeySet, key []byte) bool {
 func NewSingleKeyRange(key []byte) model.KeyRange { return newKeyRange(string(key), string(key)) }
 
 // ReadGapFilter returns a filter that passes each key that a gap of the file id hides in manifest, which is a result of
-// HideLostBlocks. It is empty if there is none of at most maxSize bytes.
-func (s *Store) ReadGapFilter(partition model.PartitionID, manifest *model.Manifest, id model.FileID, maxSize int) (filter []byte, err error) {
+// HideLostBlocks. It is empty if there is none.
+func (s *Store) ReadGapFilter(partition model.PartitionID, manifest *model.Manifest, id model.FileID) (filter []byte, err error) {
 	gapIndex := slices.IndexFunc(manifest.Gaps, func(gap model.Gap) bool { return gap.Lost.File == id })
 	if gapIndex < 0 || hidesWholeRange(&manifest.Gaps[gapIndex]) {
 		return nil, nil
 	}
 	source := manifest.Gaps[gapIndex].Filter
 	_, segmentCount := getFilterExtent(&source.File)
-	if source.File.Format < formatWithHeaders || segmentCount*filterSegmentSize > int64(maxSize) {
+	if source.File.Format < formatWithHeaders {
 		return nil, nil
 	}
 	for index := range segmentCount {

@@ -17,7 +17,7 @@ const (
 	expirySize      = 8
 )
 
-// kindTypedSet is the sstable kind of a record whose stored value starts with its type. It needs model.TransactionVersion.
+// kindTypedSet is the sstable kind of a record whose stored value starts with its type.
 const kindTypedSet = sstable.InternalKeyKindMerge
 
 // decreeBoundFlag marks an sstable sequence number that holds record.decreeBound. It is the highest of the 56 bits.

@@ -63,12 +63,6 @@ func (m *Manager) GetRepairOutcome(partition model.PartitionID, manifest *model.
 	return silent, err
 }
 
-// HasRepliedRecently reports whether node has answered a request within about two retries of a lost block.
-func (m *Manager) HasRepliedRecently(node model.NodeID) bool {
-	peer := m.peers[node]
-	return peer != nil && peer.lastReplyTime > 0 && m.Host.Now() < peer.lastReplyTime+2*(LostRetryInterval+urgentSilenceTimeout)
-}
-
 // ListFilesAbsentOn returns the files of manifest that are being fetched, and of which node has said that it has no complete copy.
 func (m *Manager) ListFilesAbsentOn(partition model.PartitionID, manifest *model.Manifest, node model.NodeID) []model.TableFile {
 	return slices.DeleteFunc(slices.Clone(manifest.Files), func(file model.TableFile) bool {

@@ -3,7 +3,6 @@ package wal
 import (
 	"fmt"
 	"math"
-	"sync/atomic"
 )
 
 // At most 1/maxSkippedDivisor of a segment stays unused to keep a batch in one frame.
@@ -18,8 +17,6 @@ type commitState struct {
 	// unopened is a used spare that could not be opened, or nil.
 	unopened *logFile
 	writer   sectorWriter
-	// syncsFrameFirst is the value of SetFrameSync, which any goroutine may call.
-	syncsFrameFirst atomic.Bool
 }
 
 // commitStep is the I/O of one call of Sync.
@@ -30,10 +27,6 @@ type commitStep struct {
 	frame   frame
 	records batch
 }
-
-// SetFrameSync selects whether a group commit also syncs its frame before it writes the copy. Earlier releases need that
-// order: they take a torn frame with a valid copy for damage.
-func (l *Log) SetFrameSync(isEnabled bool) { l.syncsFrameFirst.Store(isEnabled) }
 
 // Sync runs one group commit with one file sync: it writes a frame of appended records and the copy of its headers. It
 // returns the LSN up to which records are prepared. The caller repeats it while HasPending is true.
@@ -141,11 +134,6 @@ func (l *Log) writeStepSectors(step commitStep) error {
 	file, header := step.segment.file, sectorHeader{step.segment.name.number, step.frame.dataStart, step.prepared, step.frame}
 	if err := l.writer.writeSectors(file, header, step.records.table, step.records.payloads); err != nil {
 		return err
-	}
-	if l.syncsFrameFirst.Load() {
-		if err := file.Sync(); err != nil {
-			return err
-		}
 	}
 	header.index = step.frame.copyStart
 	if err := l.writer.writeSectors(file, header, step.records.table, nil); err != nil {

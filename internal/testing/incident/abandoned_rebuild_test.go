@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -137,17 +136,6 @@ func TestUnconfirmedEpochAwaitsEveryPossibleHolder(t *testing.T) {
 			s.requireJoinWithoutAHalt(late)
 		}
 		s.requireValues(write)
-	})
-}
-
-// The members of that version cannot decode a dispute, so a successor would serve without the node.
-func TestUnconfirmedEpochHaltsBeforeTheUpgrade(t *testing.T) {
-	runScript(t, sim.Options{Nodes: 5, Version: model.LineageVersion}, func(s *scenario) {
-		s.dropReplica(s.c)
-		late := s.listNodesExcept(s.a, s.b, s.c)[0]
-		s.switchMetadata(s.abandonForcedRebuild(s.c))
-		s.haltMetadata(restoreVariant{}, late)
-		require.Contains(s.t, s.GetState().Rollback, getName(late)+" may have confirmed it")
 	})
 }
 

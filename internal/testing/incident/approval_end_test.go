@@ -98,15 +98,7 @@ func TestRetiredCopyOfAnApprovedBlockIsQuarantined(t *testing.T) {
 
 // C misses two deletions of blocks with long keys, and is then the only copy.
 func TestMissedDeletionsAffectOnlyApprovedKeys(t *testing.T) {
-	t.Parallel()
-	// A fetch masks a summary that comes too early.
-	for _, version := range []model.ClusterVersion{model.DeletionQueryVersion - 1, model.DeletionQueryVersion} {
-		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { runMissedDeletions(t, version) })
-	}
-}
-
-func runMissedDeletions(t *testing.T, version model.ClusterVersion) {
-	runScript(t, sim.Options{Configure: keepEntriesInLog, Version: version}, func(s *scenario) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
 		s.SetValueSize(tableValueSize)
 		var writes []*sim.Call
 		for index := range 200 {

@@ -136,7 +136,7 @@ func TestApprovalDeletesNothingThatARunningNodeHas(t *testing.T) {
 
 // The primary's own repair is the only attempt that can show that c has the block.
 func TestApprovalAwaitsAHolderThatFailsToSendTheBlock(t *testing.T) {
-	runInBothVersions(t, func(s *scenario) {
+	runScript(t, sim.Options{}, func(s *scenario) {
 		s.SetValueSize(tableValueSize)
 		writes := s.writeTable(20)
 		s.waitUntil("every copy has the table", func() bool { return s.c.GetReplica(0).GetManifest().Position == s.getManifest().Position })
@@ -312,7 +312,7 @@ func TestContradictedCheckpointSalvagesNothing(t *testing.T) {
 
 // c gets no request before the fault, so it has no item in memory.
 func TestApprovalAwaitsADonorThatCannotReadItsQuarantine(t *testing.T) {
-	runInBothVersions(t, func(s *scenario) {
+	runScript(t, sim.Options{}, func(s *scenario) {
 		writes := s.loseBlockThatCHas(donorHasEntries)
 		interceptMessages(s, anyAddress, s.c.Address(), sim.Drop, func(batch *wire.Replication) bool { return len(batch.EntryRequests) > 0 })
 		s.startNodes(s.c)

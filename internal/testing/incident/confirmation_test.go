@@ -1,9 +1,7 @@
 package incident
 
 import (
-	"maps"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -266,31 +264,5 @@ func TestHolderOfAnUnappliedEntryHaltsARestoredService(t *testing.T) {
 		s.ElectLeader()
 		s.b.Start()
 		s.waitUntil("the service halts", func() bool { return s.GetState().Rollback != "" })
-	})
-}
-
-func TestUpgradeNeedsItsHoldersAndStopsNoWrite(t *testing.T) {
-	runScript(t, sim.Options{Version: 3, Configure: disableMarks}, func(s *scenario) {
-		s.killNodes(s.b, s.c)
-		s.waitForReader(s.a)
-		_, err := sim.RunCommand(s.Cluster, (*meta.Leader).FinalizeUpgrade)
-		require.ErrorContains(s.t, err, "on 2 nodes, and too few are running")
-		s.startNodes(s.b, s.c)
-		s.waitUntilHealthy()
-		require.NotContains(s.t, strings.Join(slices.Collect(maps.Keys(s.readTree(s.a))), " "), holder.Directory)
-
-		requests := interceptMessages[*wire.HoldRequest](s, sim.Meta, anyAddress, sim.Drop, nil)
-		sim.StartCommand(s.Cluster, (*meta.Leader).FinalizeUpgrade, func(_ api.Upgrade, err error) { require.NoError(s.t, err) })
-		for range 20 {
-			s.Run(100 * time.Millisecond)
-			require.True(s.t, s.a.HasLease() && s.Request(s.a.ID, wire.OperationSet, s.newKey(0)).IsOK())
-		}
-		require.EqualValues(s.t, 3, s.GetLeader().GetSettings().ClusterVersion)
-		requests.fate = sim.Deliver
-		s.Run(2 * time.Second)
-		require.Equal(s.t, model.MaxClusterVersion, s.GetLeader().GetSettings().ClusterVersion)
-		s.loseMetadata()
-		require.True(s.t, s.rebuildMetadata().Proven)
-		s.verifyLosslessRecovery()
 	})
 }

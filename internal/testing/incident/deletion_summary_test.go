@@ -58,7 +58,7 @@ func TestCopyBehindASummaryOfDeletionsServesEveryIntactKey(t *testing.T) {
 // At cluster version 3 only the destroyed disks knew the deleted keys, so the range must answer DAMAGED and have a report.
 func TestCopyBehindASummaryOfDeletionsAnswersNothingWrong(t *testing.T) {
 	t.Parallel()
-	runScenario(t, sim.Options{Configure: keepEntriesInLog, Version: model.DeletionQueryVersion - 1}, func(s *scenario) {
+	runScenario(t, sim.Options{Configure: keepEntriesInLog, Version: sim.VersionWithoutLineage}, func(s *scenario) {
 		require.Positive(s.t, s.missSummarizedDeletions(false))
 		require.NotNil(s.t, s.diagnosePartition(0).Loss)
 	})

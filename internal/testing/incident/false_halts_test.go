@@ -2,7 +2,6 @@ package incident
 
 import (
 	"cmp"
-	"fmt"
 	"testing"
 	"time"
 
@@ -152,16 +151,8 @@ func TestRaisedEpochReusesNoGrant(t *testing.T) {
 }
 
 // c has stored a run that no service has registered, and its next run is fenced.
-// Before model.IntactForeignDiskVersion, only the identity file can keep the registered run.
 func TestFenceBeforeARegistrationKeepsTheGeneration(t *testing.T) {
-	t.Parallel()
-	for _, version := range []model.ClusterVersion{model.LineageVersion, model.MaxClusterVersion} {
-		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { runFenceBeforeARegistration(t, version) })
-	}
-}
-
-func runFenceBeforeARegistration(t *testing.T, version model.ClusterVersion) {
-	runScript(t, sim.Options{Nodes: 4, Version: version}, func(s *scenario) {
+	runScript(t, sim.Options{Nodes: 4}, func(s *scenario) {
 		generation := s.getGeneration(s.c)
 		s.DeposeLeader(0)
 		for range 2 {
@@ -178,22 +169,16 @@ func runFenceBeforeARegistration(t *testing.T, version model.ClusterVersion) {
 }
 
 // The write of the epoch into the earlier run's identity fails once, so the node stores its present run.
-// From model.IntactForeignDiskVersion on, the registration would excuse that run too.
 func TestRebuildKeepsTheGenerationOfANodeWhoseFenceHasStoredItsRun(t *testing.T) {
-	t.Parallel()
-	for _, version := range []model.ClusterVersion{0, model.LineageVersion} {
-		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
-			runScript(t, sim.Options{Version: version}, func(s *scenario) {
-				write, generation := s.writeKey(), s.getGeneration(s.a)
-				for range 3 {
-					s.loseMetadata()
-				}
-				s.a.Disk.FailWrite(1)
-				require.True(s.t, s.runRebuild(api.MetaRebuildRequest{}).Proven)
-				s.waitUntilHealthy()
-				require.Equal(s.t, generation, s.getGeneration(s.a))
-				s.requireValues(write)
-			})
-		})
-	}
+	runScript(t, sim.Options{}, func(s *scenario) {
+		write, generation := s.writeKey(), s.getGeneration(s.a)
+		for range 3 {
+			s.loseMetadata()
+		}
+		s.a.Disk.FailWrite(1)
+		require.True(s.t, s.runRebuild(api.MetaRebuildRequest{}).Proven)
+		s.waitUntilHealthy()
+		require.Equal(s.t, generation, s.getGeneration(s.a))
+		s.requireValues(write)
+	})
 }

@@ -239,16 +239,6 @@ func TestDeposedPrimaryDoesNotJudgeANewerCursor(t *testing.T) {
 	})
 }
 
-func TestFeedNeedsItsClusterVersion(t *testing.T) {
-	runScript(t, sim.Options{Version: model.FeedVersion - 1}, func(s *scenario) {
-		consumer := s.StartFeed()
-		s.writeKey()
-		s.waitUntil("a node refuses the poll", func() bool { return consumer.Refusal != "" })
-		require.Contains(s.t, consumer.Refusal, "salvor upgrade finalize")
-		require.Empty(s.t, consumer.Events)
-	})
-}
-
 // A consumer removes expired keys by the time of later changes.
 func TestFeedTimeOmitsAnUnconfirmedJump(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {

@@ -97,15 +97,3 @@ func TestRestartedHoldersEchoNoPing(t *testing.T) {
 		require.False(s.t, s.Request(s.a.ID, wire.OperationGet, key).IsOK())
 	})
 }
-
-// No restart follows the finalization, so the grants of cluster version 3 would otherwise remain.
-func TestHoldersOfAnUpgradedClusterArePinged(t *testing.T) {
-	options := pingOptions
-	options.Version = model.HolderPingVersion - 1
-	runScript(t, options, func(s *scenario) {
-		s.waitForHolderCount(4)
-		s.finalizeUpgrade()
-		s.Run(5 * time.Second)
-		s.verifyEarlyOpening(s.b)
-	})
-}

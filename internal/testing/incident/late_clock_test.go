@@ -1,27 +1,17 @@
 package incident
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // A heartbeat that arrives late looks like a wall clock that is behind.
-// Before model.ClockJumpVersion, no witness corrects that.
 func TestLateHeartbeatsAtANewLeaderShortenNoTTL(t *testing.T) {
-	t.Parallel()
-	for _, version := range []model.ClusterVersion{model.ClockJumpVersion - 1, model.MaxClusterVersion} {
-		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { runLateHeartbeats(t, version) })
-	}
-}
-
-func runLateHeartbeats(t *testing.T, version model.ClusterVersion) {
-	options := sim.Options{Version: version, Configure: func(settings *config.Settings) {
+	options := sim.Options{Configure: func(settings *config.Settings) {
 		settings.Lease, settings.IsolationTimeout = 20*time.Second, time.Minute
 	}}
 	runScript(t, options, func(s *scenario) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -106,13 +105,12 @@ func TestLeaderIssuesNoBallotBeforeItsFirstEntryIsStored(t *testing.T) {
 }
 
 func TestBallotsStayOrderedAcrossTheUpgradeToALineage(t *testing.T) {
-	runScript(t, sim.Options{Version: model.LineageVersion - 1}, func(s *scenario) {
+	runScript(t, sim.Options{Version: sim.VersionWithoutLineage}, func(s *scenario) {
 		s.SkipTerms(1 << 20) // The ballots are above any random gap.
 		writes, absent := []*sim.Call{s.writeKey(), s.failOverInNewTerm()}, s.listOtherReplicas(s.getServer())[0]
 		generation := s.getGeneration(absent)
 		s.stopNodes(absent)
-		s.GetLeader().FinalizeUpgrade(func(_ api.Upgrade, err error) { require.NoError(s.t, err) })
-		s.waitUntil("the state has a lineage", func() bool { return !s.GetState().Lineage.IsEmpty() })
+		s.migrateMetadata()
 		s.startNodes(absent)
 		s.waitUntilHealthy()
 		require.Equal(s.t, generation, s.getGeneration(absent))

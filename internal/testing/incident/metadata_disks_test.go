@@ -16,7 +16,7 @@ import (
 var (
 	// overlappingPartitions has two nodes that hold both partitions.
 	overlappingPartitions           = sim.Options{Nodes: 4, Partitions: 2}
-	overlappingPartitionsOfVersion3 = sim.Options{Nodes: 4, Partitions: 2, Version: 3}
+	overlappingPartitionsOfVersion3 = sim.Options{Nodes: 4, Partitions: 2, Version: sim.VersionWithoutLineage}
 	// connectedNodes gives every two nodes a common partition.
 	connectedNodes = sim.Options{Nodes: 5, Partitions: 20}
 	// quickReplacement replaces the copies of a partition with one live member after a second.
@@ -155,9 +155,13 @@ func (s *scenario) recommissionNodes(nodes []*sim.Node) {
 	s.Run(5 * time.Second)
 }
 
-func (s *scenario) finalizeUpgrade() {
+// migrateMetadata replaces the leader by one that migrates a state of sim.VersionWithoutLineage.
+func (s *scenario) migrateMetadata() {
 	s.t.Helper()
-	_, err := sim.RunCommand(s.Cluster, (*meta.Leader).FinalizeUpgrade)
-	require.NoError(s.t, err)
+	s.SetMigration(true)
+	s.DeposeLeader(0)
+	s.ElectLeader()
+	s.waitUntil("the state has a lineage", func() bool { return !s.GetState().Lineage.IsEmpty() })
+	s.SetMigration(false)
 	s.Run(time.Second)
 }

@@ -17,7 +17,7 @@ import (
 // No heard disk tells the images from current disks.
 func TestImagesWhoseHeardPeersWereOffDoNotServeWithoutAnApproval(t *testing.T) {
 	t.Parallel()
-	for _, version := range []model.ClusterVersion{3, model.ConfirmedLogVersion} {
+	for _, version := range []model.ClusterVersion{sim.VersionWithoutLineage, model.MaxClusterVersion} {
 		options := connectedNodes
 		options.Version = version
 		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
@@ -25,7 +25,7 @@ func TestImagesWhoseHeardPeersWereOffDoNotServeWithoutAnApproval(t *testing.T) {
 				gone := s.restoreImagesBesideStalePeers().peers
 				s.loseMetadata(gone...)
 				s.requireForcedRebuild(gone...)
-				require.True(t, s.GetState().Definition.HasVersion(model.ConfirmedLogVersion))
+				require.True(t, s.GetState().Definition.HasVersion(model.MinClusterVersion))
 				s.Run(2 * s.Config.Settings.IsolationTimeout)
 				s.requireStaysDead()
 				require.Equal(t, s.Config.Partitions, s.restoreService(gone...))

@@ -36,13 +36,13 @@ var forkedHistories = map[string]faultHistory{
 	"images registered": {overlappingPartitions, (*scenario).registerImagesOnSecondBranch},
 	"only the lost branch upgraded": {overlappingPartitionsOfVersion3, func(s *scenario) diskGroups {
 		return s.registerImagesAfter(func() {
-			s.finalizeUpgrade()
+			s.migrateMetadata()
 			s.putKey(s.newKey(1))
 		})
 	}},
 	"only the restored branch upgraded": {overlappingPartitionsOfVersion3, func(s *scenario) diskGroups {
 		groups := s.registerImagesOnSecondBranch()
-		s.finalizeUpgrade()
+		s.migrateMetadata()
 		return groups
 	}},
 	"neither branch upgraded": {overlappingPartitionsOfVersion3, (*scenario).registerImagesOnSecondBranch},

@@ -34,7 +34,7 @@ var intactHistories = map[string]faultHistory{
 	"runs without an assignment":                   {withoutRemoteMarks, (*scenario).registerRunsWithoutAssignments},
 	"peers of a stale node restarted often":        {sim.Options{}, (*scenario).restartPeersOfStaleNode},
 	"disk resumed after a substitute":              {sim.Options{}, (*scenario).resumeDiskAfterSubstitute},
-	"stale node from before the upgrade":           {sim.Options{Version: 3}, (*scenario).upgradeWithoutStaleNode},
+	"stale node from before the upgrade":           {sim.Options{Version: sim.VersionWithoutLineage}, (*scenario).upgradeWithoutStaleNode},
 	"replaced disk whose peer has trimmed its log": {sim.Options{}, (*scenario).replaceDiskAfterLogTrimming},
 	"all peers of a stale node replaced": {sim.Options{}, func(s *scenario) diskGroups {
 		s.replaceMembers(s.c)
@@ -187,7 +187,7 @@ func (s *scenario) upgradeWithoutStaleNode() diskGroups {
 		s.writeTable(100)
 	}
 	s.repeatLoggedRuns(3, s.a, s.b)
-	s.finalizeUpgrade()
+	s.migrateMetadata()
 	s.repeatLoggedRuns(1, s.a, s.b)
 	return groupDisks(s.a, s.c)
 }

@@ -51,7 +51,7 @@ var outdatedHistories = map[string]faultHistory{
 	"images from before the upgrade": {overlappingPartitionsOfVersion3, func(s *scenario) diskGroups {
 		shared, exclusive := s.groupNodesByPartition()
 		images, _ := s.writeAfterImages(1, shared, exclusive[1])
-		s.finalizeUpgrade()
+		s.migrateMetadata()
 		s.putKey(s.newKey(1))
 		return s.restoreImages(shared, images, exclusive[0])
 	}},

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
-	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
@@ -78,9 +77,11 @@ func TestProvenRebuildUndoesTheUnconfirmedSealOfAStaleCopy(t *testing.T) {
 
 // Only one node outlives the commit of the upgrade, which it therefore cannot confirm.
 func TestNodeWithAnUnconfirmedUpgradeStopsNothingWhenItReturns(t *testing.T) {
-	runScript(t, sim.Options{Nodes: 5, Partitions: 4, Version: 3}, func(s *scenario) {
+	runScript(t, sim.Options{Nodes: 5, Partitions: 4, Version: sim.VersionWithoutLineage}, func(s *scenario) {
 		gone, write := s.listNodesExcept(s.a, s.b, s.c)[0], s.writeKey()
-		sim.StartCommand(s.Cluster, (*meta.Leader).FinalizeUpgrade, func(api.Upgrade, error) {})
+		s.SetMigration(true)
+		s.DeposeLeader(0)
+		s.ElectLeader()
 		s.waitUntil("the upgrade is committed", func() bool { return s.GetState().Roster != nil })
 		s.killNodes(s.listNodesExcept(gone)...)
 		s.Run(time.Second)
@@ -95,9 +96,9 @@ func TestNodeWithAnUnconfirmedUpgradeStopsNothingWhenItReturns(t *testing.T) {
 // The approval gives up a write that a and b still hold. Its leader's clock reads earlier than that write.
 func TestProvenRebuildKeepsAnApprovalWhateverTheClocksRead(t *testing.T) {
 	offsets := map[string]time.Duration{"slow": -time.Hour, "fast": time.Hour}
-	runVariants(t, sim.Options{Nodes: 5, Version: 3}, offsets, func(s *scenario, offset time.Duration) {
+	runVariants(t, sim.Options{Nodes: 5, Version: sim.VersionWithoutLineage}, offsets, func(s *scenario, offset time.Duration) {
 		if s.seed%2 == 0 {
-			s.finalizeUpgrade()
+			s.migrateMetadata()
 		}
 		s.waitForIdleDisks()
 		others := s.listNodesExcept(s.a, s.b)
@@ -109,7 +110,7 @@ func TestProvenRebuildKeepsAnApprovalWhateverTheClocksRead(t *testing.T) {
 		s.startNodes(others...)
 		s.Run(2 * s.Config.Settings.IsolationTimeout)
 		kept := s.approveAndWrite(s.diagnosePartition(0).Loss)
-		s.finalizeUpgrade()
+		s.migrateMetadata()
 
 		s.loseMetadata()
 		s.requireProvenRebuild()
@@ -121,7 +122,7 @@ func TestProvenRebuildKeepsAnApprovalWhateverTheClocksRead(t *testing.T) {
 
 // The first write after an approval reaches only a deposed primary, after the failover has sealed at the approved position.
 func TestProvenRebuildRevivesNoVoidedWrite(t *testing.T) {
-	runVariants(t, sim.Options{Version: 3}, map[string]int{"idle": 0, "written": 1}, func(s *scenario, laterWriteCount int) {
+	runVariants(t, sim.Options{Version: sim.VersionWithoutLineage}, map[string]int{"idle": 0, "written": 1}, func(s *scenario, laterWriteCount int) {
 		kept := s.writeKey()
 		s.waitForIdleDisks()
 		s.cutPower(s.a, s.b, s.c)
@@ -131,7 +132,7 @@ func TestProvenRebuildRevivesNoVoidedWrite(t *testing.T) {
 		s.startNodes(s.b, s.c)
 		s.waitForWriteSet(s.a, s.b, s.c)
 		if s.Run(quietPeriod); s.seed%2 == 0 {
-			s.finalizeUpgrade()
+			s.migrateMetadata()
 		}
 		primary := s.getServer()
 		s.Isolate(primary.Address())
@@ -142,7 +143,7 @@ func TestProvenRebuildRevivesNoVoidedWrite(t *testing.T) {
 		s.Heal()
 		s.waitForWriteSet(s.listOtherReplicas(primary)...)
 		s.writeKeys(laterWriteCount)
-		s.finalizeUpgrade()
+		s.migrateMetadata()
 		require.False(s.t, voided.IsOK())
 
 		s.loseMetadata()

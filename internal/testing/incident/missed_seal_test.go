@@ -1,7 +1,6 @@
 package incident
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,15 +11,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
-
-// runInBothVersionsWith is runScript with and without model.MissedSealVersion.
-func runInBothVersionsWith(t *testing.T, options sim.Options, script func(*scenario)) {
-	t.Parallel()
-	for _, options.Version = range []model.ClusterVersion{model.MissedSealVersion - 1, model.MissedSealVersion} {
-		versionOptions := options
-		t.Run(fmt.Sprint("version=", options.Version), func(t *testing.T) { runScript(t, versionOptions, script) })
-	}
-}
 
 // pruneSealsBehindCheckpoints leaves a and b without the entries or the seals with which c could compare its log.
 func (s *scenario) pruneSealsBehindCheckpoints() {

@@ -51,13 +51,13 @@ func TestForcedRebuildKeepsTheOperatorsDecisionsWithoutASnapshot(t *testing.T) {
 }
 
 func TestRebuildBeforeTheUpgradeIsForcedAndReportsFromTheStart(t *testing.T) {
-	runScript(t, sim.Options{Version: 3}, func(s *scenario) {
+	runScript(t, sim.Options{Version: sim.VersionWithoutLineage}, func(s *scenario) {
 		writes := s.writeKeys(3)
 		s.loseMetadata()
 		_, err := s.RunMetaRebuild(api.MetaRebuildRequest{})
 		require.ErrorIs(s.t, err, api.ErrNoProof)
 		s.requireNeedsApproval(s.runRebuild(api.MetaRebuildRequest{Force: true}))
-		require.Equal(s.t, model.LineageVersion, s.GetState().Definition.Version)
+		require.Equal(s.t, model.MinClusterVersion, s.GetState().Definition.Version)
 		_, err = s.RunMetaRebuild(api.MetaRebuildRequest{})
 		require.ErrorIs(s.t, err, api.ErrNoProof)
 

@@ -7,18 +7,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
-	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
 func TestRepeatedRebuildRestoresWhatTheForcedOneHasMissed(t *testing.T) {
 	type variant struct {
-		version     model.ClusterVersion
-		forcedCount int
+		isOfVersion4 bool
+		forcedCount  int
 	}
-	for name, variant := range map[string]variant{"one forced rebuild": {0, 1}, "two forced rebuilds": {0, 2}, "version 4": {4, 1}} {
+	for name, variant := range map[string]variant{"one forced rebuild": {false, 1}, "two forced rebuilds": {false, 2}, "version 4": {true, 1}} {
 		t.Run(name, func(t *testing.T) {
-			runScript(t, sim.Options{Nodes: 6, Version: variant.version}, func(s *scenario) {
+			runScript(t, sim.Options{Nodes: 6}, func(s *scenario) {
 				spares := s.listNodesExcept(s.a, s.b, s.c)
 				writes := s.writeWithoutOtherNodes(1)
 				require.NoError(s.t, s.SetSettings("recovery=manual", "replace_after=77m", "archive_retention=720h"))
@@ -34,6 +33,9 @@ func TestRepeatedRebuildRestoresWhatTheForcedOneHasMissed(t *testing.T) {
 				s.decommissionNode(spares[1])
 				s.startNodes(s.a, s.b)
 
+				if variant.isOfVersion4 {
+					s.GetLeader().State.ForcedDefinition = nil // That version did not store it.
+				}
 				result := s.runRebuild(api.MetaRebuildRequest{})
 				require.True(s.t, result.Proven)
 				require.Subset(s.t, result.RestoredSettings, []string{"recovery=manual", "archive_retention=720h0m0s"})
@@ -42,7 +44,7 @@ func TestRepeatedRebuildRestoresWhatTheForcedOneHasMissed(t *testing.T) {
 				require.Equal(s.t, "720h0m0s", settings["archive_retention"])
 				require.True(s.t, state.Policy.Paused)
 				require.True(s.t, state.GetNode(spares[0].ID).Decommissioned)
-				if variant.version == 0 {
+				if !variant.isOfVersion4 {
 					require.Equal(s.t, "1h28m0s", settings["replace_after"])
 					require.Equal(s.t, "777", settings["sync_rate"])
 					require.True(s.t, state.GetNode(spares[1].ID).Decommissioned)

@@ -60,10 +60,13 @@ func (q simulatedQuarantine) GetQuarantinePage(_ context.Context, node, name str
 	return &page, err
 }
 
-// uniformStore is a replay.Store in which every key last changed at changeDecree, and has no lost value.
+// uniformStore is a replay.Store in which every key last changed at changeDecree, and has no lost value. It permits only plain requests.
 type uniformStore struct{ changeDecree model.Decree }
 
 func (u uniformStore) Execute(_ context.Context, request router.Request) (*wire.Response, error) {
+	if request.Operation.HasTransaction() {
+		return nil, router.ErrForbidden
+	}
 	if options := request.Options; options != nil && options.Condition == wire.ConditionUnchanged && u.changeDecree <= options.Decree {
 		return &wire.Response{Verdict: wire.VerdictHolds}, nil
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 func TestShorterIsolationTimeoutDoesNotEndTheTimeWindowEarlier(t *testing.T) {
-	runInBothVersions(t, func(s *scenario) {
+	runScript(t, sim.Options{}, func(s *scenario) {
 		timeout := s.Config.Settings.IsolationTimeout
 		for _, node := range s.Nodes {
 			s.cutFromMeta(node)

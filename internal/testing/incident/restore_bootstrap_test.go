@@ -86,22 +86,6 @@ func TestBootstrapRefusesAClusterThatTheArchiveMayHave(t *testing.T) {
 	})
 }
 
-func TestRestoreNeedsTheVersionOfTheArchive(t *testing.T) {
-	variants := map[string]model.KeyHash{"crc32": model.KeyHashCRC32, "slot": model.KeyHashSlot}
-	for name, keyHash := range variants {
-		t.Run(name, func(t *testing.T) {
-			runScript(t, sim.Options{KeyHash: keyHash, Configure: configureArchive}, func(s *scenario) {
-				require.NoError(s.t, s.SyncArchive())
-				target := &scenario{Cluster: sim.NewCluster(sim.Options{Seed: s.seed + 1000, Version: model.KeyHashVersion - 1}), t: s.t, seed: s.seed}
-				defer target.Close()
-				target.waitUntilHealthy()
-				require.ErrorContains(s.t, target.RestoreArchive(s.Cluster, s.planRestore(archive.Latest)), "upgrade finalize")
-				require.Nil(s.t, target.GetState().Definition.RestoreSource)
-			})
-		})
-	}
-}
-
 // The descriptor of the bootstrap has the key hash of the cluster file.
 func TestRestoreRefusesAnArchiveThatHasLostItsKeyHash(t *testing.T) {
 	runScript(t, sim.Options{KeyHash: model.KeyHashCRC32, Configure: configureArchive}, func(s *scenario) {
@@ -142,5 +126,18 @@ func TestRestoreRefusesAnArchiveThatHasLostItsKeyHash(t *testing.T) {
 		require.NoError(s.t, archive.New(target.Store, target.GetArchiveName(), 1).PutDescriptor(bootstrapped))
 		source, err = target.OpenArchive()
 		knownbug.ExpectSymptom(s.t, 6200, err == nil && source.KeyHash != model.KeyHashCRC32, "without its lineage too, the archive opens with the wrong key hash")
+	})
+}
+
+func TestRestoreNeedsTheVersionOfTheArchive(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureArchive}, func(s *scenario) {
+		require.NoError(s.t, s.SyncArchive())
+		target := &scenario{Cluster: sim.NewCluster(sim.Options{Seed: s.seed + 1000, Version: model.MinClusterVersion}), t: s.t, seed: s.seed}
+		defer target.Close()
+		target.waitUntilHealthy()
+		request := s.planRestore(archive.Latest)
+		request.ClusterVersion = model.MinClusterVersion + 1
+		require.ErrorContains(s.t, target.RestoreArchive(s.Cluster, request), "upgrade finalize")
+		require.Nil(s.t, target.GetState().Definition.RestoreSource)
 	})
 }

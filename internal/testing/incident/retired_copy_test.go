@@ -23,7 +23,7 @@ func (s *scenario) replaceCAndPruneSeals() {
 }
 
 func TestReplacedCopyShowsAContradictionAfterItsSealIsPruned(t *testing.T) {
-	runInBothVersionsWith(t, replacementOptions, func(s *scenario) {
+	runScript(t, replacementOptions, func(s *scenario) {
 		lost := s.loseWritesOnTwoDisks()
 		s.replaceCAndPruneSeals()
 		s.startNodes(s.c)

@@ -29,7 +29,7 @@ func TestIncident27NodeWithoutChangedRecordRemembersRevision(t *testing.T) {
 			return s.GetRecord(0).Epoch != epoch
 		})
 	}
-	for _, version := range []model.ClusterVersion{model.LineageVersion - 1, model.LineageVersion} {
+	for _, version := range []model.ClusterVersion{sim.VersionWithoutLineage, model.MaxClusterVersion} {
 		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { runScript(t, sim.Options{Nodes: 4, Version: version}, script) })
 	}
 }

@@ -6,15 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 )
 
-// A member of the previous release would drop the value, so the members' definitions would differ.
-func TestSlowRequestThresholdWaitsForItsClusterVersion(t *testing.T) {
-	runScript(t, sim.Options{Version: model.SlowThresholdVersion - 1}, func(s *scenario) {
-		require.ErrorContains(s.t, s.SetSettings("slow_request_threshold=5ms"), "upgrade finalize")
-		s.finalizeUpgrade()
+func TestSlowRequestThresholdStoresItsDefaultAsZero(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
 		for _, threshold := range []time.Duration{5 * time.Millisecond, 100 * time.Millisecond} {
 			require.NoError(s.t, s.SetSettings("slow_request_threshold="+threshold.String()))
 			require.Equal(s.t, threshold, s.GetState().Definition.Settings.SlowRequestThreshold.GetDuration())

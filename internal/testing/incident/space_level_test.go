@@ -18,15 +18,13 @@ import (
 func TestSpaceLevelOfABackupMakesAMergeDue(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		version      model.ClusterVersion
 		freePercent  int64
 		expectsMerge bool
 	}{
-		"the backup is near its reserve":   {model.SpaceLevelVersion, 37, true},
-		"the backup has more free space":   {model.SpaceLevelVersion, 50, false},
-		"the cluster version has no level": {model.SpaceLevelVersion - 1, 37, false},
+		"the backup is near its reserve": {37, true},
+		"the backup has more free space": {50, false},
 	} {
-		options := sim.Options{Version: test.version, Configure: func(settings *config.Settings) { settings.MemoryTableSize = 6 << 20 }}
+		options := sim.Options{Configure: func(settings *config.Settings) { settings.MemoryTableSize = 6 << 20 }}
 		runScenario(t, options, func(s *scenario) {
 			s.description = name
 			s.SetValueSize(filledValueSize)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
-	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
@@ -120,20 +119,16 @@ func TestUnverifiedReportCallsNoKeySafeAndCanBeApproved(t *testing.T) {
 }
 
 func TestScrubNamesTheLostBlocksOfADeadPartition(t *testing.T) {
-	for name, version := range map[string]model.ClusterVersion{"before the upgrade": model.TableVerificationVersion - 1, "current": 0} {
-		t.Run(name, func(t *testing.T) {
-			runScript(t, sim.Options{Configure: loneSurvivorOptions.Configure, Version: version}, func(s *scenario) {
-				s.cutPowerWithBadBlock()
-				s.startNodes(s.b)
-				state := s.runTask(wire.TaskScrub)
-				loss := s.diagnosePartition(0).Loss
-				require.Len(s.t, loss.KeyRanges, 1)
-				require.EqualValues(s.t, 1, state.BlocksUnrepairable)
-				require.Equal(s.t, []api.LostBlock{{CopyLocation: api.CopyLocation{Node: getName(s.b)}, KeyRange: loss.KeyRanges[0]}}, state.LostBlocks)
-				require.Equal(s.t, version != 0, loss.HasUnverifiedTables())
-			})
-		})
-	}
+	runScript(t, sim.Options{Configure: loneSurvivorOptions.Configure}, func(s *scenario) {
+		s.cutPowerWithBadBlock()
+		s.startNodes(s.b)
+		state := s.runTask(wire.TaskScrub)
+		loss := s.diagnosePartition(0).Loss
+		require.Len(s.t, loss.KeyRanges, 1)
+		require.EqualValues(s.t, 1, state.BlocksUnrepairable)
+		require.Equal(s.t, []api.LostBlock{{CopyLocation: api.CopyLocation{Node: getName(s.b)}, KeyRange: loss.KeyRanges[0]}}, state.LostBlocks)
+		require.False(s.t, loss.HasUnverifiedTables())
+	})
 }
 
 func TestVerificationSurvivesAnOutageOfTheMetadata(t *testing.T) {

@@ -219,11 +219,8 @@ func TestLargestTransactionSurvivesARestart(t *testing.T) {
 	})
 }
 
-func TestTransactionsNeedClusterVersion4(t *testing.T) {
-	runScript(t, sim.Options{Version: model.TransactionVersion - 1}, func(s *scenario) {
-		response := s.request(wire.OperationTransaction, sim.NewTransaction("RPUSH events scan")).Response
-		require.Equal(s.t, wire.StatusInvalid, response.Status)
-		require.Contains(s.t, response.Detail, "salvor upgrade finalize")
+func TestKeyWithTheReservedPartIsRefused(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
 		require.Equal(s.t, wire.StatusInvalid, s.Put("events"+model.ReservedKeyPart).Response.Status)
 	})
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -246,16 +245,15 @@ func TestDelayedDeletionRepeatsTheLastAttempt(t *testing.T) {
 	}
 }
 
-// Cluster version 4 records a deletion without a quorum. The flush that removes the block from the primary waits for one.
+// The flush that removes the block from the primary waits for the backup.
 func TestDiagnosisCallsNoDeletedBlockRepairable(t *testing.T) {
-	runScript(t, sim.Options{Nodes: 9, Version: model.HeldApprovalVersion - 1, Configure: keepEntriesInLog}, func(s *scenario) {
-		others := s.listNodesExcept(s.a, s.b, s.c)
+	runScript(t, sim.Options{Nodes: 9, Configure: keepEntriesInLog}, func(s *scenario) {
 		writes := s.approveWithoutDeletion()
 		require.Len(s.t, s.diagnosePartition(0).PendingBlocks, 1)
-		s.cutPower(others...)
-		s.Run(2 * s.Config.Settings.Lease)
 		s.Filter = nil
-		s.Run(s.Config.Settings.IsolationTimeout)
+		interceptMessages(s, s.a.Address(), anyAddress, sim.Drop, func(reply *wire.BlockReply) bool { return reply.Count > 0 })
+		s.waitUntil("the deletion is recorded", func() bool { return len(s.GetRecord(0).Deletions) > 0 })
+		s.Run(quietPeriod)
 		s.requireAbsent(writes[0])
 		require.Empty(s.t, s.diagnosePartition(0).PendingBlocks)
 	})

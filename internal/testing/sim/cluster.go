@@ -30,7 +30,7 @@ type Options struct {
 	KeyHash           model.KeyHash
 	// Node i is in rack i mod Racks, which defaults to Nodes. Rack i is in zone i mod Zones, unless that is 0.
 	Racks, Zones int
-	// Version, if not 0, is the cluster version of the bootstrap.
+	// Version, if not 0, is the cluster version of the bootstrap. See also VersionWithoutLineage.
 	Version model.ClusterVersion
 	// WritesTableFormat1 gives the nodes the tables that cluster versions 1 and 2 have left.
 	WritesTableFormat1 bool
@@ -115,6 +115,7 @@ func NewCluster(options Options) *Cluster {
 	}
 	c.checkError(c.Config.SpreadOverZones(options.Zones))
 	c.permitsNewFormats = options.Version == 0
+	c.meta.minVersion = min(cmp.Or(options.Version, model.MinClusterVersion), model.MinClusterVersion)
 	c.meta.archive = c.newArchive()
 	c.ElectLeader()
 	if options.Version != 0 {

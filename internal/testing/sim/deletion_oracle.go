@@ -10,7 +10,7 @@ import (
 
 // During faults a block may be reported and approved while its last intact copy is unreachable. The approval loses nothing before
 // the primary requests the deletion, so that request is checked against the copies that were reachable ever since the approval.
-// From model.AwaitedCopyVersion on, a fault excuses a copy only once the leader has declared its node down.
+// A fault excuses a copy only once the leader has declared its node down.
 
 // blockApproval is one approved block, and the runs that no fault has excused since its approval was stored.
 type blockApproval struct {
@@ -29,7 +29,7 @@ func (s *schedule) recordBlockApprovals(previous *model.Record, blocks []model.L
 		}
 		approval := &blockApproval{partition: previous.Partition, block: block}
 		for _, node := range s.Nodes {
-			if node.run == nil || s.isExcused(node.run, false, nil) {
+			if node.run == nil || s.isExcused(node.run, nil) {
 				continue
 			}
 			if approval.runs = append(approval.runs, node.run); s.canSupplyBlock(previous, node.ID, block) {
@@ -40,18 +40,14 @@ func (s *schedule) recordBlockApprovals(previous *model.Record, blocks []model.L
 	}
 }
 
-// isExcused reports whether a block may be deleted without run. isLost is set if it loses message, which may be nil.
-func (s *schedule) isExcused(run *nodeRun, isLost bool, message wire.Message) bool {
+// isExcused reports whether a block may be deleted without run. message may be nil.
+func (s *schedule) isExcused(run *nodeRun, message wire.Message) bool {
 	machine := run.machine
 	if run.ended || s.GetState().GetNode(machine.ID).Address.Run != run.id {
 		return true
 	}
-	if s.GetState().Definition.HasVersion(model.AwaitedCopyVersion) {
-		assignment, isAssignment := message.(*wire.Assignment)
-		return isAssignment && slices.Contains(assignment.DownNodes, machine.ID)
-	}
-	return isLost || run.paused || run.stalledUntil > s.now || machine.Disk.HasInjectedError() ||
-		machine.slowness.diskLatency > 0 || machine.slowness.bytesPerSecond > 0
+	assignment, isAssignment := message.(*wire.Assignment)
+	return isAssignment && slices.Contains(assignment.DownNodes, machine.ID)
 }
 
 // canSupplyBlock reports whether the copy of record on node suffices to repair or salvage block. It is false for a gap.
@@ -66,12 +62,10 @@ func (s *schedule) canSupplyBlock(record *model.Record, node model.NodeID, block
 }
 
 // checkDeletionsAreNeeded updates blockApprovals for a message that is sent on l, and checks the deletions that it requests.
-func (s *schedule) checkDeletionsAreNeeded(l *link, message wire.Message, fate Fate) {
-	from, to := l.from.address, l.to.address
-	isLost := from != Meta && to != Meta && (fate != Deliver || len(l.held) > 0 || s.isBlocked(from, to))
+func (s *schedule) checkDeletionsAreNeeded(l *link, message wire.Message, _ Fate) {
 	for _, approval := range s.blockApprovals {
 		approval.runs = slices.DeleteFunc(approval.runs, func(run *nodeRun) bool {
-			return s.isExcused(run, isLost && (run.address == from || run.address == to), message)
+			return s.isExcused(run, message)
 		})
 	}
 	if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat {

@@ -35,6 +35,8 @@ type metaGroup struct {
 	ignoredErr error
 	// massRecoveryCount, if not 0, replaces meta.Service.MassRecoveryCount.
 	massRecoveryCount int
+	// minVersion is the version to which each leader migrates the state.
+	minVersion model.ClusterVersion
 	// electionEntryCount is the number of indexes that each election takes without a command, as in Raft.
 	electionEntryCount uint64
 	// onCommit, if not nil, runs after each commit.
@@ -120,6 +122,7 @@ func (c *Cluster) ElectLeader() {
 	c.tracef("elect the leader of term %d", leader.term)
 	leader.service = meta.NewService(leader, cmp.Or(c.meta.file, c.Config), c.logger)
 	leader.service.MassRecoveryCount = cmp.Or(c.meta.massRecoveryCount, leader.service.MassRecoveryCount)
+	leader.service.SetMinVersion(c.meta.minVersion)
 	c.checkError(leader.service.Restore(c.meta.archive.Snapshot()()))
 	leader.service.BecomeLeader(leader.term, c.random.Uint64())
 	leader.flush, c.meta.leader = leader.service.Flush, leader

@@ -15,7 +15,7 @@ type committedEntry struct {
 	lineage model.Lineage
 	// parent is nil for the first entry, and after a forced rebuild, which continues no log.
 	parent *committedEntry
-	// roster is nil before model.ConfirmedLogVersion.
+	// roster is nil before model.LineageVersion.
 	roster *model.Roster
 	// holders has the names of the nodes that have acknowledged the entry, or a snapshot that includes it.
 	holders     map[string]bool
@@ -114,12 +114,9 @@ func (c *Cluster) addCommittedEntry() {
 
 // checkHalt requires, also outside the fault model, that the log of a service that halts lacks an entry that has reached a node. An
 // unconfirmed entry does not count if it is of an earlier epoch, or of a forced rebuild above the log's. Nor does any entry of an
-// earlier epoch that the reports of a forced rebuild cover. A cluster version that can store no dispute halts in its place.
+// earlier epoch that the reports of a forced rebuild cover.
 func (c *Cluster) checkHalt() {
 	state := c.GetState()
-	if state.Roster != nil && !state.Definition.HasVersion(model.StoredDisputeVersion) {
-		return
-	}
 	for revision, entry := range c.confirmations.entries {
 		isForced := slices.ContainsFunc(entry.lineage.ListForcedRebuilds(), func(rebuild model.Leadership) bool { return rebuild.Epoch == revision.Epoch })
 		isLostByTheMembers := revision.Epoch == state.Applied.Epoch || revision.Epoch.IsAfter(state.Applied.Epoch) && (!isForced || state.Roster == nil)

@@ -19,7 +19,7 @@ func TestRebuildKeepsEveryAcknowledgedWrite(t *testing.T) {
 		s.faults = []func(*schedule, *Node){(*schedule).killNode, (*schedule).cutPower, (*schedule).isolateNode, (*schedule).stopNode}
 		require.NoError(t, s.SetSettings("recovery=auto"))
 		require.True(t, s.RunUntil(time.Minute, s.IsHealthy))
-		s.finalizeUpgrade() // Cluster version 3 has no proof.
+		s.finalizeUpgrade()
 		s.Run(time.Second)
 		s.faultsEnd += time.Second
 		length := s.GetLogLength() * int(seed%2)

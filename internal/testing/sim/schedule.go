@@ -111,10 +111,8 @@ func newSchedule(seed uint64, trace func(string)) *schedule {
 
 func newShapedSchedule(seed uint64, trace func(string), nodeCount, partitionCount int) *schedule {
 	var version model.ClusterVersion
-	if seed >= FirstReleaseSeed {
+	if seed >= FirstReleaseSeed || seed%11 == 10 {
 		version = releaseformat.Version
-	} else if seed%11 == 10 {
-		version = model.MinClusterVersion
 	}
 	s := &schedule{Cluster: NewCluster(Options{
 		Seed: seed, Nodes: nodeCount, Partitions: partitionCount, Manual: seed/9%5 == 0, Trace: trace, Version: version,

@@ -52,12 +52,6 @@
   replacement: ''
   package: testing/incident
   test: TestQuorumDoesNotRiseAboveTheUsableHolders
-- name: upgrade_needs_its_holders
-  file: meta/commit/roster.go
-  text: '!p.CanConfirm(&model.Roster{Current: set})'
-  replacement: 'false'
-  package: testing/incident
-  test: TestUpgradeNeedsItsHoldersAndStopsNoWrite
 - name: replaced_disk_gets_a_snapshot
   file: meta/state/generations.go
   text: ' && s.Roster != nil'
@@ -160,12 +154,6 @@
   replacement: 'current.Quorum'
   package: testing/incident
   test: TestQuorumFallsWhileItsRackCapMustWait
-- name: upgrade_needs_proven_partitions
-  file: meta/commit/roster.go
-  text: 'if p.hasUnprovenPartition() {'
-  replacement: 'if false {'
-  package: meta
-  test: TestUpgradeIsRefusedWhileAPartitionIsUnproven
 - name: every_node_reserves_log_space
   file: node/holder/store.go
   text: '{ return s.catalog.FileCount <'

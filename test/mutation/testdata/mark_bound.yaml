@@ -1,6 +1,6 @@
 - name: first_mark_names_every_replica
   file: node/marks/sent_content.go
-  text: 'holder.confirmed <= content.bareLSN'
+  text: 'holder.confirmed == 0'
   replacement: 'false'
   package: testing/incident
   test: TestNewHolderKnowsTheLastDecreeOfAnIdlePartition

@@ -10,12 +10,6 @@
   replacement: 'if false {'
   package: testing/incident
   test: TestSpaceLevelOfABackupMakesAMergeDue
-- name: space_level_waits_for_its_version
-  file: node/replica/components.go
-  text: 'if o.env.Identity.Definition.HasVersion(model.SpaceLevelVersion) {'
-  replacement: 'if true {'
-  package: testing/incident
-  test: TestSpaceLevelOfABackupMakesAMergeDue
 - name: highest_recent_level_of_the_backups_applies
   file: node/checkpoint/compaction.go
   text: 'if now < s.merges.followerSpaceUntil {'

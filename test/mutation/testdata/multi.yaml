@@ -30,16 +30,10 @@
   test: TestCommandsOnOneKeyShareARequestUnlessItIsRefused
 - name: keys_of_a_partition_are_read_together
   file: network/resp/plan.go
-  text: 'isPlain && !c.server.hasTransactions.Load()'
-  replacement: 'isPlain'
+  text: 'if group == nil {'
+  replacement: 'if group == nil || isPlain {'
   package: network/resp
   test: TestKeysOfOnePartitionShareARequest
-- name: old_node_lists_no_string_as_a_collection
-  file: network/router/node_link.go
-  text: 'connection.hasOnlyStrings && call.scansCollections()'
-  replacement: 'false'
-  package: network/router
-  test: TestNodeWithoutCollectionsListsNoStringAsOne
 - name: watch_needs_a_client_that_keeps_its_connection
   file: network/resp/transaction.go
   text: 'c.mayBypassWatch()'

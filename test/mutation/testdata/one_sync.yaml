@@ -40,9 +40,3 @@
   replacement: 'false'
   package: storage/wal
   test: TestTornFrameIsNoDamageInFilesThatWerePreallocatedWithZeros
-- name: one_sync_waits_for_its_version
-  file: node/log.go
-  text: '!definition.HasVersion(model.OneSyncCommitVersion)'
-  replacement: 'false'
-  package: testing/incident
-  test: TestFrameIsDurableBeforeItsCopyIsWrittenAtVersion3

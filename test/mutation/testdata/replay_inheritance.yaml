@@ -16,12 +16,6 @@
   replacement: 'converted := model.NewOperationEntry(entry.GetOperation(0))'
   package: operator/replay
   test: TestOnlyAnAssignmentSupersedesALostWrite
-- name: inheritance_awaits_the_upgrade
-  file: kv/write.go
-  text: ' || !m.log.HasVersion(model.AnnotationVersion)'
-  replacement: ''
-  package: operator/replay
-  test: TestPlainExpiryStaysPlainBeforeALossAndBeforeTheUpgrade
 - name: table_keeps_the_inheritance
   file: storage/table/record.go
   text: 'expiresAt: operation.ExpiresAt, annotations: operation.Annotations,'

@@ -88,9 +88,3 @@
   replacement: 'holder.IsPinged && t.IsReached(holder.Grant) { times = append(times, 0);'
   package: testing/incident
   test: TestCopyOfARunningNodeEndsTheServiceOfItsWriteSet
-- name: upgrade_renews_unpinged_grants
-  file: meta/markholders/tracker.go
-  text: 'if index < 0 || '
-  replacement: 'if true || index < 0 || '
-  package: testing/incident
-  test: TestHoldersOfAnUpgradedClusterArePinged

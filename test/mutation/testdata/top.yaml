@@ -4,9 +4,3 @@
   replacement: 'credentials.GetPeerIdentity(httpRequest.TLS).Role != ""'
   package: server
   test: TestTopFindsTheHotKeyAndHidesItFromAReader
-- name: slow_request_threshold_needs_its_version
-  file: meta/maintenance/settings.go
-  text: '!next.HasVersion(model.SlowThresholdVersion)'
-  replacement: 'false'
-  package: testing/incident
-  test: TestSlowRequestThresholdWaitsForItsClusterVersion

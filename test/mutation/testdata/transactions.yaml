@@ -93,13 +93,7 @@
   text: 'case keyErr != nil:'
   replacement: 'case keyErr != nil && hasTransaction:'
   package: testing/incident
-  test: TestTransactionsNeedClusterVersion4
-- name: transaction_needs_its_version
-  file: node/clients.go
-  text: '!definition.HasVersion(model.TransactionVersion)'
-  replacement: 'false'
-  package: testing/incident
-  test: TestTransactionsNeedClusterVersion4
+  test: TestKeyWithTheReservedPartIsRefused
 - name: full_disk_refuses_new_elements
   file: node/replica/evaluation.go
   text: 'write.Entry.Kind == model.EntryTransaction && r.CheckSpace()'
