@@ -53,15 +53,19 @@ func (n *Node) flushCommitReport() {
 		n.driver.RunAfter(state.nextAt-now, func() { state.isTimerSet = false })
 		return
 	}
+	interval := max(minCommitReportInterval, clusterCommitReportInterval*time.Duration(len(n.identity.current.Definition.NodeNames)))
+	// A busy node leaves the publication to the next entry or tick. It would cost a packet to most peers with each report.
+	isQuiet := now >= state.nextAt+commitReportBurst/2*interval
 	report := &wire.CommitReport{Progress: make([]wire.Progress, 0, len(state.queue))}
 	for _, r := range state.queue {
 		if r.QueueFlags &^= queuedForCommitReport; r.GetRole() == model.RolePrimary {
 			report.Progress = append(report.Progress, r.GetProgress())
-			r.PublishCommitted()
+			if isQuiet {
+				r.PublishCommitted()
+			}
 		}
 	}
 	if state.queue = state.queue[:0]; len(report.Progress) > 0 {
-		interval := max(minCommitReportInterval, clusterCommitReportInterval*time.Duration(len(n.identity.current.Definition.NodeNames)))
 		state.nextAt = max(state.nextAt, now-commitReportBurst*interval) + interval
 		n.driver.SendMeta(report)
 	}

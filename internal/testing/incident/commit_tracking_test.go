@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/node"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -113,5 +114,19 @@ func TestCommitReportsAreRateLimitedAndEndAtTheLastCommit(t *testing.T) {
 		require.LessOrEqual(s.t, len(reports.matches), 18+int((s.Now()-start)/(10*time.Millisecond)))
 		s.Run(11 * time.Millisecond)
 		require.Equal(s.t, writes[len(writes)-1].Response.Decree, reports.matches[len(reports.matches)-1].Progress[0].Committed)
+	})
+}
+
+func TestBusyNodePublishesItsCommittedPointOnlyAtTicks(t *testing.T) {
+	runScript(t, withCommitTracking, func(s *scenario) {
+		s.writeKeys(100)
+		start := s.Now()
+		publications := interceptMessages(s, s.a.Address(), s.b.Address(), sim.Deliver, func(batch *wire.Replication) bool {
+			return len(batch.Prepares) > 0 && len(batch.Prepares[0].Entries) == 0
+		})
+		writes := s.writeKeys(200)
+		s.Run(node.TickInterval + 10*time.Millisecond)
+		require.LessOrEqual(s.t, len(publications.matches), 1+int((s.Now()-start)/node.TickInterval))
+		require.Equal(s.t, writes[len(writes)-1].Response.Decree, publications.matches[len(publications.matches)-1].Prepares[0].Committed)
 	})
 }
