@@ -22,6 +22,8 @@ const (
 // Gates of cluster version 6. Each feature that the last release cannot decode has one, which is named for the feature. Code asks
 // HasVersion about a gate, never about a number. A gate is deleted, with the code for its absence, once MinClusterVersion reaches it.
 const (
+	// DuplexLinkVersion permits wire.LinkControl.
+	DuplexLinkVersion ClusterVersion = 6
 	// UnchecksummedBlocksVersion permits a frame of table blocks without a checksum, inside TLS. No frame is stored, so the sender
 	// compares it with the receiver's Software.Max.
 	UnchecksummedBlocksVersion ClusterVersion = 6

@@ -9,17 +9,15 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// peer is the outbound connections to one node.
+// peer is the links to one node.
 type peer struct {
 	address wire.NodeAddress
-	live    *transport.Link
+	live    *transport.PeerLink
 	bulk    *transport.BulkLink
 }
 
 func (p *peer) close() {
-	if p.live != nil {
-		p.live.Close()
-	}
+	p.live.Close()
 	if p.bulk != nil {
 		p.bulk.Close()
 	}
@@ -27,12 +25,22 @@ func (p *peer) close() {
 
 func (s *nodeServer) SetPeer(address wire.NodeAddress) {
 	if known := s.peers[address.Node]; known != nil {
-		if known.address == address {
-			return
+		if known.address.Run == address.Run && known.address.Address == address.Address {
+			return // The peer would take the close of a shared connection for a failure.
 		}
 		known.close()
 	}
-	s.peers[address.Node] = &peer{address: address}
+	added := &peer{address: address}
+	added.live = s.endpoint.NewPeerLink(transport.PeerLinkOptions{
+		PeerName: address.Name, PeerAddress: address.Address, PeerRun: address.Run, OwnRun: s.ownRun,
+		HandleMessage: s.newPeerHandler(address.Name),
+		OnFailure: s.guardEvent(func() {
+			if s.peers[address.Node] == added {
+				s.node.HandlePeerFailure(address.Node)
+			}
+		}),
+	})
+	s.peers[address.Node] = added
 }
 
 func (s *nodeServer) SendLive(to model.NodeID, message wire.Message) {
@@ -40,14 +48,8 @@ func (s *nodeServer) SendLive(to model.NodeID, message wire.Message) {
 	if target == nil {
 		return
 	}
-	if target.live == nil {
-		target.live = s.endpoint.NewLink(target.address.Name, target.address.Address, transport.ChannelLive, func() {
-			s.postEvent(func() {
-				if s.peers[to] == target {
-					s.node.HandlePeerFailure(to)
-				}
-			})
-		})
+	if s.definition.HasVersion(model.DuplexLinkVersion) {
+		target.live.EnableDuplex()
 	}
 	target.live.Send(message)
 }
@@ -84,13 +86,34 @@ func (s *nodeServer) serveConn(raw net.Conn, peerName string, channel transport.
 		limits := credentials.GetPeerLimits(raw)
 		isServed = s.poller.Post(func() { s.serveClient(conn, limits) })
 	case transport.ChannelLive:
-		isServed = s.poller.Post(func() { s.endpoint.Loop.ServeConn(conn, s.newPeerHandler(peerName), func() {}) })
+		isServed = s.poller.Post(func() { s.servePeer(conn, peerName) })
 	case transport.ChannelBulk:
 		s.postMessages(conn.ReceiveBulk, s.newPeerHandler(peerName))
 	}
 	if !isServed {
 		conn.Close()
 	}
+}
+
+// servePeer serves a live connection that the node peerName has dialed.
+func (s *nodeServer) servePeer(conn *transport.Conn, peerName string) {
+	var link *transport.PeerLink
+	handleMessage := s.newPeerHandler(peerName)
+	s.endpoint.Loop.ServeConn(conn, func(message wire.Message) {
+		control, isControl := message.(*wire.LinkControl)
+		if !isControl {
+			handleMessage(message)
+			return
+		}
+		if from, isKnown := s.definition.FindNode(peerName); isKnown && s.peers[from] != nil {
+			link = s.peers[from].live
+		}
+		transport.HandleLinkControl(link, conn, control)
+	}, func() {
+		if link != nil {
+			link.HandleClose(conn)
+		}
+	})
 }
 
 func (s *nodeServer) newPeerHandler(peerName string) func(wire.Message) {

@@ -14,14 +14,22 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/platform/poller"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
+func findSimulation(t *testing.T) poller.Simulation {
+	if network := sockettest.FindNetwork(t); network != nil {
+		return network
+	}
+	return nil
+}
+
 // startLoop gives endpoint a Loop that runs until the test ends.
 func startLoop(t *testing.T, endpoint *Endpoint) *poller.Poller {
-	events, err := poller.New()
+	events, err := poller.NewSimulated(findSimulation(t))
 	require.NoError(t, err)
 	endpoint.Loop = NewLoop(events, &TrafficCounter{})
 	isStopped, closed := false, make(chan struct{})
@@ -205,7 +213,8 @@ func TestLinkOnALoopResumesAfterABlockAndReportsACrash(t *testing.T) {
 	var refusalCount atomic.Int64
 	endpoint.WrapConn = func(conn net.Conn, _ string) net.Conn { return fragmentingConn{conn, &isBlocked, &refusalCount} }
 	events := startLoop(t, &endpoint)
-	link, failures := newTestLink(t, &endpoint, server.address)
+	failures := make(chan struct{}, 16)
+	link := endpoint.NewPeerLink(PeerLinkOptions{PeerName: "n1", PeerAddress: server.address, OnFailure: func() { failures <- struct{}{} }})
 	for id := range uint64(2) {
 		isBlocked.Store(true)
 		refusalCount.Store(0)
