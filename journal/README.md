@@ -94,6 +94,7 @@ The files that this index omits record bugs. Those named `row-NNN-*` carry the n
 - [client-routing](client-routing.md): a route change visits only the calls of its partition.
 - [conditional-writes](conditional-writes.md): where a condition is evaluated, and its cost.
 - [cluster-clients](cluster-clients.md), [slots-lead-to-primaries](slots-lead-to-primaries.md): how Redis libraries fail over, and reach a primary in one hop.
+- [two-resp-ports](two-resp-ports.md): the port, and no guess, tells a cluster client from a standalone one.
 - [resp-pipelines](resp-pipelines.md), [late-commands](late-commands.md): order, hot keys, and commands without a deadline.
 - [resp-cost](resp-cost.md), [resp-local-keys](resp-local-keys.md): the CPU time of RESP; a node's own keys take no socket.
 - [change-feed](change-feed.md): polls of committed entries, a bounded retention, and losses as events.

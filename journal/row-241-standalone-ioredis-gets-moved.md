@@ -1,4 +1,4 @@
-# A standalone ioredis client can get `MOVED` (open)
+# A standalone ioredis client can get `MOVED`
 
 **Found by** an independent test of redis-py, and for ioredis by reading. A unit test shows the wrong recognition.
 
@@ -11,3 +11,5 @@ earlier version (`TestIORedisWithNotificationsIsNotRedirected`). The bug remains
 A foreign key does not refute the proof, because the cluster client sends those too. Dropping the proof when no resend follows would still leave the first error.
 
 **Test.** `TestConsecutiveKeysProveNoClusterClient`.
+
+**Later.** [Two ports](two-resp-ports.md) replaced the guess about the client.

@@ -1,4 +1,4 @@
-# Row 3604: the `SCAN` of a cluster client returns each key once for each node (open; no node can fix it)
+# Row 3604: the `SCAN` of a cluster client returns each key once for each node
 
 **Found by** a reading of the journal against the documents ([row 2313](row-2313-statements-by-reading.md)).
 
@@ -26,3 +26,5 @@ A repeated key is the lesser error, so the row stays open.
 **The evidence of the slots does not help.** A node [takes a connection](slots-lead-to-primaries.md) for a cluster client's after 10 to 100 keys in its own slots. A scan usually starts on a connection without
 any. And even a certain identification, such as the handshake of ioredis, leaves case 2: it tells the library, and not whether the application scans one node or all. Where that evidence errs ([row 241](row-241-standalone-ioredis-gets-moved.md)),
 a standalone client would silently miss keys.
+
+**Later.** [Two ports](two-resp-ports.md) replaced the guess about the client.

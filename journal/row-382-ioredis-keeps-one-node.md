@@ -1,4 +1,4 @@
-# Rapid restarts can leave ioredis with one node (open)
+# Rapid restarts can leave ioredis with one node
 
 **Found by** `TestClusterClientsResumeAfterACrash` with `-crashes 20`. ioredis did not resume after a crash of its only seed in one of three runs before the fix of
 [row 380](row-380-redirection-reorders-commands.md), and in one of four after it.
@@ -10,3 +10,5 @@ No fix has been tried. A node cannot tell which connection replaces a redirected
 ([row 241](row-241-standalone-ioredis-gets-moved.md)).
 
 **Test.** `TestConnectionThatStartsWithOutdatedSlotsIsNeverRedirected`, as an expected failure.
+
+**Later.** [Two ports](two-resp-ports.md) replaced the guess about the client.

@@ -35,3 +35,5 @@ So does an unnamed library that begins a connection with a lower-case `info`. Th
 
 **What remains.** ioredis without a library name and with `enableReadyCheck: false` sends nothing before its application's commands, so it equals go-redis without a name, or `valkey-cli` with lower-case input.
 A node could only refuse `WATCH` for all of them. `TestWatchOfAnUnidentifiedClusterClientOfIORedis` is the expected failure.
+
+**Later.** [Two ports](two-resp-ports.md) replaced the guess about the client.

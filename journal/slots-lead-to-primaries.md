@@ -54,3 +54,5 @@ Wrong guesses:
   Doing that during a crash too raised its stall from 0.35 to 0.85 s.
 
 No guess about libraries could be deleted. The resend rules concern failed commands, which slots do not change.
+
+**Later.** [Two ports](two-resp-ports.md) replaced the guess about the client.

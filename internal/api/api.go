@@ -127,14 +127,16 @@ type Status struct {
 
 // NodeStatus describes one storage node.
 type NodeStatus struct {
-	Name           string           `json:"name"`
-	Rack           string           `json:"rack"`
-	Zone           string           `json:"zone,omitempty"`
-	Alive          bool             `json:"alive"`
-	ClientAddress  string           `json:"client_address"`
-	Generation     model.Generation `json:"generation"`
-	Decommissioned bool             `json:"decommissioned"`
-	TableBytes     int64            `json:"table_bytes"`
+	Name          string `json:"name"`
+	Rack          string `json:"rack"`
+	Zone          string `json:"zone,omitempty"`
+	Alive         bool   `json:"alive"`
+	ClientAddress string `json:"client_address"`
+	// ClusterClientPort is 0 until the metadata has one.
+	ClusterClientPort uint16           `json:"cluster_client_port,omitempty"`
+	Generation        model.Generation `json:"generation"`
+	Decommissioned    bool             `json:"decommissioned"`
+	TableBytes        int64            `json:"table_bytes"`
 	// FreeBytes is the disk space that the node last reported.
 	FreeBytes int64 `json:"free_bytes"`
 	// Draining is set from a drain until the node restarts, or the drain is cancelled.

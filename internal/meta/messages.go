@@ -70,6 +70,7 @@ func (l *Leader) handleHeartbeat(connection leadership.Connection, session *live
 	l.outbox.NoteApplied(session, heartbeat.Resume)
 	if heartbeat.Rebuild != nil {
 		l.executor.ProposeLocation(session.GetNode(), heartbeat.Rebuild.Zone, heartbeat.Rebuild.Host)
+		l.definitions.ProposeClusterClientPort(session.GetNode(), heartbeat.Rebuild.ClusterClientPort)
 		l.scheduler.HandleReport(session.GetNode(), heartbeat.Rebuild)
 	}
 	if heartbeat.Leaving {

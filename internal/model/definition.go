@@ -45,6 +45,8 @@ type Definition struct {
 	KeyHash KeyHash
 	// AwaitsRestore is set from the bootstrap by `salvor restore` until its seals. No partition opens meanwhile.
 	AwaitsRestore bool
+	// ClusterClientPorts is indexed by NodeID. A node without such a port has 0, or no element. It needs ClusterPortVersion.
+	ClusterClientPorts []uint16
 }
 
 // GetOrigin returns Origin, or 0 if the receiver is nil.
@@ -61,6 +63,14 @@ func (d *Definition) GetRevision() Revision {
 		return Revision{}
 	}
 	return d.Revision
+}
+
+// GetClusterClientPort returns the RESP port that node has for cluster clients, or 0. The receiver may be nil.
+func (d *Definition) GetClusterClientPort(node NodeID) uint16 {
+	if d == nil || int(node) >= len(d.ClusterClientPorts) {
+		return 0
+	}
+	return d.ClusterClientPorts[node]
 }
 
 // FindNode returns the ID of the storage node with the given name. The receiver may be nil.

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
@@ -67,6 +67,10 @@ func (z *Definition) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.KeyHash))
 	o = msgp.AppendBool(o, z.AwaitsRestore)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ClusterClientPorts)))
+	for za0002 := range z.ClusterClientPorts {
+		o = msgp.AppendUint16(o, z.ClusterClientPorts[za0002])
+	}
 	return
 }
 
@@ -247,6 +251,27 @@ func (z *Definition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterClientPorts")
+			return
+		}
+		if cap(z.ClusterClientPorts) >= int(zb0005) {
+			z.ClusterClientPorts = (z.ClusterClientPorts)[:zb0005]
+		} else {
+			z.ClusterClientPorts = make([]uint16, zb0005)
+		}
+		for za0002 := range z.ClusterClientPorts {
+			z.ClusterClientPorts[za0002], bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterClientPorts", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -271,7 +296,7 @@ func (z *Definition) Msgsize() (s int) {
 	} else {
 		s += z.RestoreSource.Msgsize()
 	}
-	s += z.Retained.Msgsize() + z.UpgradeTermOffset.Msgsize() + msgp.Uint8Size + msgp.BoolSize
+	s += z.Retained.Msgsize() + z.UpgradeTermOffset.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ClusterClientPorts) * (msgp.Uint16Size))
 	return
 }
 

@@ -85,6 +85,14 @@ func (m KeyMap) ListSlotShares(slot int) iter.Seq2[PartitionID, int] {
 	}
 }
 
+// GetSlotRange returns the lowest and the highest slot that a key of partition can have.
+func (m KeyMap) GetSlotRange(partition PartitionID) (first, last int) {
+	if m.Hash != KeyHashSlot {
+		return 0, SlotCount - 1
+	}
+	return int(m.getFirstPoint(partition) >> subslotBits), int((m.getFirstPoint(partition+1) - 1) >> subslotBits)
+}
+
 // GetGroupCount returns the number of slot groups. A slot group is a run of adjacent partitions that should share their nodes and
 // their primary, because they share slots. Up to 4,096 partitions, and under KeyHashCRC32, each partition is a group.
 func (m KeyMap) GetGroupCount() int {

@@ -24,6 +24,8 @@ const (
 const (
 	// DuplexLinkVersion permits wire.LinkControl.
 	DuplexLinkVersion ClusterVersion = 6
+	// ClusterPortVersion permits Definition.ClusterClientPorts and wire.RebuildReport.ClusterClientPort.
+	ClusterPortVersion ClusterVersion = 6
 	// UnchecksummedBlocksVersion permits a frame of table blocks without a checksum, inside TLS. No frame is stored, so the sender
 	// compares it with the receiver's Software.Max.
 	UnchecksummedBlocksVersion ClusterVersion = 6

@@ -57,6 +57,9 @@ func (n *Node) countRefusals(refusals []wire.Refusals) {
 // measureInterval, and for the first report to a leader.
 func (n *Node) describeCopies(report *wire.RebuildReport, now time.Duration, isMeasuring bool) {
 	state := &n.budget.copies
+	if n.identity.current.Definition.HasVersion(model.ClusterPortVersion) {
+		report.ClusterClientPort = n.options.ClusterClientPort
+	}
 	report.Zone = n.options.Zone
 	report.Host = n.options.HostName
 	held := make([]model.PartitionID, 0, len(n.replicas))

@@ -63,9 +63,11 @@ type Options struct {
 	Settings       config.Settings
 	Address        wire.NodeAddress
 	Zone, HostName string
-	FS             vfs.FS
-	HighWaterMark  HighWaterMark
-	Archive        ArchiveAccess
+	// ClusterClientPort is config.Node.ClusterClientPort.
+	ClusterClientPort uint16
+	FS                vfs.FS
+	HighWaterMark     HighWaterMark
+	Archive           ArchiveAccess
 	// Traffic, unless nil, gets each answered request.
 	Traffic *traffic.Recorder
 	// NewRun is the random identifier of this run.

@@ -99,6 +99,7 @@ func (c *testCluster) startProcess(name string, wrapFS func(vfs.FS) vfs.FS) {
 			process.Listener = c.listeners[c.Nodes[id].Address]
 			_ = RunNode(c.t.Context(), NodeOptions{
 				Process: process, ClientListener: c.listeners[c.Nodes[id].ClientAddress], SharedMemoryDirectory: sharedMemoryDirectory,
+				ClusterClientListener: c.listeners[c.Nodes[id].GetClusterClientAddress()],
 			})
 		} else {
 			process.Listener = c.listeners[c.Metas[0].Address]

@@ -30,8 +30,8 @@ const (
 // NodeOptions configures a storage node.
 type NodeOptions struct {
 	Process
-	// ClientListener accepts RESP connections.
-	ClientListener net.Listener
+	// ClientListener accepts RESP connections, and ClusterClientListener those of cluster clients. The latter is nil if the node has no such port.
+	ClientListener, ClusterClientListener net.Listener
 	// SharedMemoryDirectory holds the log's high-water mark. It must be on tmpfs.
 	SharedMemoryDirectory string
 	TrustFsync            bool
@@ -124,7 +124,7 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 		TableFileCount: budget.TableFileCount, StartThreadCount: runtime.GOMAXPROCS(0), TakeLiveByteCounts: s.endpoint.LiveTraffic.TakeByteCounts,
 		Zone: cluster.Nodes[id].Zone, HostName: cluster.Nodes[id].Host, SharesHost: cluster.CountNodesOnHost(cluster.Nodes[id]) > 1,
 		AutoCacheSize: memory.GetCacheSize(cluster.CountNodesOnHost(cluster.Nodes[id])),
-		Archive:       newArchiveAccess(running, budget.ArchiveCount),
+		Archive:       newArchiveAccess(running, budget.ArchiveCount), ClusterClientPort: cluster.Nodes[id].ClusterClientPort,
 		OnDefinition: func(definition *model.Definition) {
 			settings := &definition.Settings
 			s.definition = definition
@@ -170,6 +170,9 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	go func() { s.exitOnError(s.endpoint.Serve(options.Listener, s.serveConn)) }()
 	go func() {
 		_ = sleep.ForDuration(definitionWait, definitionTimeout)
+		if options.ClusterClientListener != nil {
+			go func() { s.exitOnError(respServer.ServeClusterClients(options.ClusterClientListener)) }()
+		}
 		s.exitOnError(respServer.Serve(options.ClientListener))
 	}()
 

@@ -91,6 +91,8 @@ type RebuildReport struct {
 	Host string
 	// ReclaimableBytes is the part of the tables that counts as free space, since merges will free it.
 	ReclaimableBytes int64
+	// ClusterClientPort is the port on which the node serves RESP to cluster clients, or 0. It needs model.ClusterPortVersion.
+	ClusterClientPort uint16
 }
 
 // GetAvailableBytes returns the space that the node can give to new copies and to its reserve.

@@ -499,8 +499,8 @@ func (z *PartitionList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RebuildReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		// array header, size 2
@@ -565,6 +565,7 @@ func (z *RebuildReport) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Host)
 	o = msgp.AppendInt64(o, z.ReclaimableBytes)
+	o = msgp.AppendUint16(o, z.ClusterClientPort)
 	return
 }
 
@@ -861,6 +862,14 @@ func (z *RebuildReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClusterClientPort, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterClientPort")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -900,7 +909,7 @@ func (z *RebuildReport) Msgsize() (s int) {
 	for za0005 := range z.WriteRates {
 		s += 1 + z.WriteRates[za0005].Partition.Msgsize() + msgp.Float64Size
 	}
-	s += msgp.StringPrefixSize + len(z.Host) + msgp.Int64Size
+	s += msgp.StringPrefixSize + len(z.Host) + msgp.Int64Size + msgp.Uint16Size
 	return
 }
 

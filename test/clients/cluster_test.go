@@ -46,14 +46,18 @@ func startCluster(t *testing.T, memberCount int) *cluster {
 }
 
 func startClusterWithTLS(t *testing.T, memberCount int, hasTLS bool) *cluster {
+	c := createCluster(t, memberCount, hasTLS)
+	require.NoError(t, c.startAllProcesses())
+	return c
+}
+
+func createCluster(t *testing.T, memberCount int, hasTLS bool) *cluster {
 	t.Parallel()
 	created := localtest.CreateCluster(t, local.Options{
 		Nodes: 4, Racks: 4, Metas: memberCount, Partitions: *partitionCount, TLS: hasTLS, Foreground: true,
 		Settings: config.Settings{LogSize: 32 << 20, MemoryTableSize: 4 << 20},
 	})
-	c := &cluster{created, t}
-	require.NoError(t, c.startAllProcesses())
-	return c
+	return &cluster{created, t}
 }
 
 func (c *cluster) startAllProcesses() error {
@@ -76,7 +80,12 @@ func (c *cluster) runSalvor(commandLine string) error {
 // waitForSuccess repeats attempt until it returns nil.
 func (c *cluster) waitForSuccess(attempt func() error) {
 	c.t.Helper()
-	deadline := time.Now().Add(testTimeout)
+	c.waitForSuccessWithin(testTimeout, attempt)
+}
+
+func (c *cluster) waitForSuccessWithin(timeout time.Duration, attempt func() error) {
+	c.t.Helper()
+	deadline := time.Now().Add(timeout)
 	for err := attempt(); err != nil; err = attempt() {
 		require.True(c.t, time.Now().Before(deadline), "%v", err)
 		time.Sleep(50 * time.Millisecond)

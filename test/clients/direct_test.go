@@ -26,8 +26,6 @@ type directnessCheck struct {
 	drivers   map[string]driver
 	observers []*redis.Client
 	keyIndex  int
-	// refreshesRedisPy makes that driver ask for the slots, as an application must after a planned move (known issue 270).
-	refreshesRedisPy bool
 }
 
 func startDirectnessCheck(t *testing.T) *directnessCheck {
@@ -63,10 +61,6 @@ func (c *directnessCheck) requireDirectness(event string) {
 	for name, runCommand := range c.drivers {
 		start := time.Now()
 		c.waitForSuccess(func() error {
-			if name == "redis-py" && c.refreshesRedisPy {
-				_, err := runCommand("REFRESH")
-				require.NoError(c.t, err)
-			}
 			localCount := -c.countLocalRequests()
 			for range seriesLength {
 				c.keyIndex++
@@ -107,7 +101,6 @@ func TestClusterClientsFollowThePrimaries(t *testing.T) {
 	isZero, isShare := func(count int) bool { return count == 0 }, func(count int) bool { return count >= *partitionCount/6 }
 	require.NoError(t, c.Kill("n1"))
 	c.requireDirectness("crash")
-	c.refreshesRedisPy = true
 	require.NoError(t, c.startAllProcesses())
 	if *waitsForBalance {
 		c.waitForPrimaryCount("n1", isShare)

@@ -21,10 +21,11 @@ import (
 
 // lossyProxy replaces the reply to the first command named commandName by the end of its connection.
 type lossyProxy struct {
-	// addresses holds one address for each node, and portReplacer puts their ports into CLUSTER SLOTS.
+	// addresses holds one address for each cluster port, and portReplacer puts their ports into CLUSTER SLOTS and MOVED.
 	addresses    []string
 	portReplacer *strings.Replacer
 	commandName  string
+	// commandCount counts those commands, except the ones that a node has redirected.
 	commandCount atomic.Int32
 	// hasTransientError is set once a node has answered with an error that a failover or a stall causes.
 	hasTransientError atomic.Bool
@@ -44,13 +45,13 @@ func startLossyProxy(t *testing.T, nodes []config.Node, commandName string) *los
 		t.Cleanup(func() { _ = listener.Close() })
 		address := listener.Addr().String()
 		listeners, p.addresses = append(listeners, listener), append(p.addresses, address)
-		replacements = append(replacements, "\n:"+getPort(node.ClientAddress)+"\r", "\n:"+getPort(address)+"\r")
+		replacements = append(replacements, ":"+getPort(node.GetClusterClientAddress())+"\r", ":"+getPort(address)+"\r")
 	}
 	p.portReplacer = strings.NewReplacer(replacements...)
 	for index, listener := range listeners {
 		go func() {
 			for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-				go p.serveConnection(client, nodes[index].ClientAddress)
+				go p.serveConnection(client, nodes[index].GetClusterClientAddress())
 			}
 		}()
 	}
@@ -63,19 +64,25 @@ func (p *lossyProxy) serveConnection(client net.Conn, nodeAddress string) {
 	if err != nil {
 		return
 	}
-	var losesReply atomic.Bool
+	var losesReply, awaitsReply atomic.Bool
 	go func() {
 		defer server.Close()
 		reader := redcon.NewReader(client)
 		for command, err := reader.ReadCommand(); err == nil; command, err = reader.ReadCommand() {
-			if bytes.EqualFold(command.Args[0], []byte(p.commandName)) && p.commandCount.Add(1) == 1 {
-				losesReply.Store(true)
+			if bytes.EqualFold(command.Args[0], []byte(p.commandName)) {
+				awaitsReply.Store(true)
+				if p.commandCount.Add(1) == 1 {
+					losesReply.Store(true)
+				}
 			}
 			_, _ = server.Write(command.Raw)
 		}
 	}()
 	buffer := make([]byte, 1<<16)
 	for size, err := server.Read(buffer); err == nil && !losesReply.Load(); size, err = server.Read(buffer) {
+		if bytes.Contains(buffer[:size], []byte("-MOVED ")) && awaitsReply.Swap(false) {
+			p.commandCount.Add(-1)
+		}
 		if transientErrorPattern.Match(buffer[:size]) {
 			p.hasTransientError.Store(true)
 		}

@@ -3,6 +3,7 @@ package clients
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -97,7 +98,8 @@ func TestValkeyToolsWork(t *testing.T) {
 	if _, err := exec.LookPath("valkey-benchmark"); err != nil && os.Getenv("CI") != "true" {
 		t.Skip("valkey-benchmark is not installed")
 	}
-	address := startClusterWithTLS(t, 1, false).Config.Nodes[0].ClientAddress
+	c := startClusterWithTLS(t, 1, false)
+	address := c.Config.Nodes[0].ClientAddress
 	const tests = "ping,set,get,incr,lpush,rpush,lpop,rpop,sadd,hset,spop,zadd,zpopmin,lrange,mset,mget"
 	for _, flags := range []string{"", "--cluster", "-r 1000 -P 8 -3"} {
 		output := runProgram(t, "valkey-benchmark", append(strings.Fields(flags), "-p", getPort(address), "-n", "400", "-c", "8", "--csv", "-t", tests)...)
@@ -108,5 +110,17 @@ func TestValkeyToolsWork(t *testing.T) {
 	for _, typeName := range []string{"string", "list", "hash", "set", "zset"} {
 		require.Regexp(t, `Biggest +`+typeName+` found`, output)
 	}
-	require.Contains(t, runProgram(t, "valkey-cli", "--cluster", "check", address), "All 16384 slots covered")
+	for _, commandLine := range []string{"status", "drain n0"} { // The second leaves the node without slots.
+		require.NoError(t, c.runSalvor(commandLine))
+		for _, seed := range []string{address, c.Config.Nodes[0].GetClusterClientAddress()} {
+			c.waitForSuccess(func() error {
+				if output, err := exec.CommandContext(t.Context(), "valkey-cli", "--cluster", "check", seed).CombinedOutput(); err != nil ||
+					!strings.Contains(string(output), "All nodes agree") || !strings.Contains(string(output), "All 16384 slots covered") {
+					return fmt.Errorf("after %s: %s%w", commandLine, output, err)
+				}
+				return nil
+			})
+		}
+	}
+	require.Equal(t, "OK", runProgram(t, "valkey-cli", "-c", "-p", getPort(c.Config.Nodes[1].GetClusterClientAddress()), "SET", "foo", "value"))
 }

@@ -177,6 +177,7 @@ func (b *Bootstrapper) proposeFirstDefinition(file *config.Cluster, options api.
 	for _, node := range file.Nodes {
 		id, _ := definition.FindNode(node.Name)
 		b.executor.ProposeLocation(id, node.Zone, "") // The node reports its host.
+		b.definitions.ProposeClusterClientPort(id, node.ClusterClientPort)
 	}
 }
 

@@ -87,6 +87,18 @@ func (e *Editor) AddNode(address wire.NodeAddress) {
 	e.ProposeDefinition(&next)
 }
 
+// ProposeClusterClientPort stores the port that node has for cluster clients, if that has changed.
+func (e *Editor) ProposeClusterClientPort(node model.NodeID, port uint16) {
+	if !e.newest.HasVersion(model.ClusterPortVersion) || e.newest.GetClusterClientPort(node) == port || e.IsHalted() {
+		return
+	}
+	next := *e.newest
+	next.ClusterClientPorts = make([]uint16, max(len(next.ClusterClientPorts), int(node)+1))
+	copy(next.ClusterClientPorts, e.newest.ClusterClientPorts)
+	next.ClusterClientPorts[node] = port
+	e.ProposeDefinition(&next)
+}
+
 // SwapNodes proposes that two nodes exchange their IDs, unless another definition is pending.
 func (e *Editor) SwapNodes(a, b model.NodeID) (isProposed bool) {
 	if e.newest != e.State.Definition {

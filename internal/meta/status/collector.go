@@ -95,7 +95,7 @@ func (c *Collector) GetStatusWithoutMembers() api.Status {
 			Name: name, Rack: c.GetRack(session.GetNode()), Alive: c.isReportedAlive(session), ClientAddress: c.routes.GetOwnClientAddress(session.GetNode()),
 			Generation: node.Generation, Decommissioned: node.Decommissioned, TableBytes: session.GetStats().TableBytes,
 			Draining: c.nodes.IsDraining(session.GetNode()), Zone: c.GetZone(session.GetNode()), Software: api.Software(node.Software),
-			MarkHolders: c.marks.ListHolderNames(session.GetNode()),
+			MarkHolders: c.marks.ListHolderNames(session.GetNode()), ClusterClientPort: c.GetDefinition().GetClusterClientPort(session.GetNode()),
 		})
 		if report := c.scheduler.GetReport(session.GetNode()); report != nil {
 			added := &status.Nodes[len(status.Nodes)-1]

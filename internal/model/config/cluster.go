@@ -4,8 +4,10 @@ package config
 import (
 	"crypto/rand"
 	"encoding/hex"
+	"net"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -100,6 +102,19 @@ func (c *Cluster) ListRacks() []string {
 	return racks
 }
 
+// ListAddresses returns the address of every listener.
+func (c *Cluster) ListAddresses() (addresses []string) {
+	for _, meta := range c.Metas {
+		addresses = append(addresses, meta.Address, meta.AdminAddress)
+	}
+	for _, node := range c.Nodes {
+		if addresses = append(addresses, node.Address, node.ClientAddress); node.ClusterClientPort != 0 {
+			addresses = append(addresses, node.GetClusterClientAddress())
+		}
+	}
+	return addresses
+}
+
 // GetSharedMemoryDirectory returns the tmpfs directory in which each node of a cluster has, by default, a
 // subdirectory of its own name.
 func GetSharedMemoryDirectory(clusterID string) string {
@@ -116,8 +131,19 @@ type Node struct {
 	Host string `yaml:"host,omitempty"`
 	// Address serves other nodes and the Go client.
 	Address string `yaml:"address"`
-	// ClientAddress serves RESP.
+	// ClientAddress serves RESP for every key, without redirections.
 	ClientAddress string `yaml:"client_address"`
+	// ClusterClientPort serves RESP to cluster clients, on the host of ClientAddress. It is 0 if the node has no such port.
+	ClusterClientPort uint16 `yaml:"cluster_client_port,omitempty"`
+}
+
+// GetClusterClientAddress returns the address of ClusterClientPort, or "" if that is 0.
+func (n Node) GetClusterClientAddress() string {
+	if n.ClusterClientPort == 0 {
+		return ""
+	}
+	host, _, _ := net.SplitHostPort(n.ClientAddress) // Validate reports a malformed address.
+	return net.JoinHostPort(host, strconv.Itoa(int(n.ClusterClientPort)))
 }
 
 // GetAddress returns the location of the node, whose ID is id.

@@ -94,6 +94,7 @@ func TestErrorsNameFileLineAndField(t *testing.T) {
 		{"    rack: r0\n", "", "c.yaml:10: nodes[0].rack: expected 1 to 63"},
 		{"db0.internal:6379", "db0.internal", "c.yaml:13: nodes[0].client_address: expected HOST:PORT"},
 		{"db0.internal:6379", "0.0.0.0:6379", "c.yaml:13: nodes[0].client_address: expected an address that peers can dial"},
+		{`"10.0.0.3:6379"`, `"10.0.0.3:6379", cluster_client_port: 7400`, `nodes[2].cluster_client_port: "10.0.0.3:7400" is already an address of n2`},
 		{"10.0.0.3:6379", "10.0.0.1:7401", `c.yaml:15: nodes[2].client_address: "10.0.0.1:7401" is already an address of m0`},
 		{"  - {name: n2", "#", "c.yaml:10: nodes: expected 3 to 4096 nodes, found 2"},
 		{"nodes:", strings.Repeat("  - {name: m1}\n", 9) + "nodes:", "c.yaml:8: metas: expected 1 to 9 metadata members with at least one voter, found 10"},

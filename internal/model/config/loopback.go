@@ -8,8 +8,11 @@ const (
 	DefaultMetaCount = 3
 )
 
-// PortsPerProcess is the number of listeners of a node or a metadata member.
-const PortsPerProcess = 2
+// The numbers of listeners of a metadata member and of a node.
+const (
+	PortsPerMeta = 2
+	PortsPerNode = 3
+)
 
 // CheckCounts returns an error if the counts are outside the limits of a cluster.
 func CheckCounts(metaCount, nodeCount, rackCount int) error {
@@ -42,5 +45,8 @@ func (c *Cluster) AddLoopbackProcesses(metaCount, nodeCount, rackCount int, getP
 			Address:       takeAddress(),
 			ClientAddress: takeAddress(),
 		})
+	}
+	for index := range nodeCount {
+		c.Nodes[len(c.Nodes)-nodeCount+index].ClusterClientPort = uint16(getPort(listenerCount + index))
 	}
 }

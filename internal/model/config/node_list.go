@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"strconv"
 	"strings"
 )
 
@@ -42,6 +43,13 @@ func parseNodeLine(line string) (node Node, ok bool) {
 			target = &node.Address
 		case "client_address":
 			target = &node.ClientAddress
+		case "cluster_client_port":
+			port, err := strconv.ParseUint(text, 10, 16)
+			if err != nil || text[0] == '0' || node.ClusterClientPort != 0 { // YAML reads a leading zero as octal.
+				return Node{}, false
+			}
+			node.ClusterClientPort = uint16(port)
+			continue
 		}
 		if target == nil || *target != "" {
 			return Node{}, false

@@ -138,6 +138,11 @@ func (c *Cluster) findInvalidProcess() *fieldError {
 			claimAddress("client_address", node.ClientAddress, node.Name)); err != nil {
 			return err.addPrefix(formatIndex(index)).addPrefix("nodes")
 		}
+		if address := node.GetClusterClientAddress(); address != "" {
+			if err := claimAddress("cluster_client_port", address, node.Name); err != nil {
+				return err.addPrefix(formatIndex(index)).addPrefix("nodes")
+			}
+		}
 	}
 	return nil
 }

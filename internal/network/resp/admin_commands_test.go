@@ -32,10 +32,6 @@ func TestKeyCountFailsWhileAPartitionHasNoServer(t *testing.T) {
 			client.sendInput("DBSIZE\n")
 			client.requireLines("-" + prefix + " .*partition 1.*")
 			f.movePartition(1, 0)
-			routertest.WaitUntil(t, func() bool { // Node 0 may have had the slots of the partition while that had no server.
-				_, servers := f.server.router.ListNodes()
-				return servers[1] == 0
-			})
 			client.sendInput("DBSIZE\n")
 			client.requireLines(":1")
 		})

@@ -2,7 +2,6 @@ package resp
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -34,34 +33,66 @@ func (s *Server) computeNodeID(name string) string {
 	return fmt.Sprintf("%.20x", sha256.Sum256([]byte(s.cluster.ID+"/"+name)))
 }
 
-func (s *Server) getClientAddress() string {
-	id, _ := s.cluster.FindNode(s.nodeName)
-	return s.cluster.Nodes[id].ClientAddress
+// getAdvertisedTopology returns the slots for a client, or nil if no node serves.
+func (s *Server) getAdvertisedTopology() *topology {
+	current := s.waitForTopology(ownConnectivity)
+	if current != nil && current.advertisedPort == clusterPort {
+		// A substitute for a node that only this one has lost would redirect to that node, and its SCAN would omit these slots.
+		return s.updateTopology(current, routedConnectivity)
+	}
+	return current
 }
 
-// listShards returns the nodes that have slots. If no node serves, this one has all.
+// getOwnShard returns this node without slots, by its port of the given kind if it has that.
+func (s *Server) getOwnShard(port portKind) shard {
+	id, _ := s.cluster.FindNode(s.nodeName)
+	node := s.cluster.Nodes[id]
+	if port == clusterPort && node.ClusterClientPort != 0 {
+		return s.newShard(s.nodeName, node.GetClusterClientAddress())
+	}
+	return s.newShard(s.nodeName, node.ClientAddress)
+}
+
+func (s *Server) newShard(name, address string) shard {
+	host, portText, _ := net.SplitHostPort(address) // A valid cluster file supplied the address.
+	port, _ := strconv.Atoi(portText)
+	return shard{id: s.computeNodeID(name), host: host, port: port, isSelf: name == s.nodeName}
+}
+
+// listShards returns the nodes that have slots, and this one in any case. If no node serves, this one has all slots.
 func (s *Server) listShards() []shard {
-	nodes, ranges := []router.NodeState{{Name: s.nodeName, ClientAddress: s.getClientAddress()}}, []slotRange{{last: model.SlotCount - 1}}
-	if current := s.waitForTopology(ownConnectivity); current != nil {
-		nodes, ranges = current.nodes, current.owners.listRanges(includeAll)
+	current := s.getAdvertisedTopology()
+	if current == nil {
+		port, definition := proxyPort, s.definition.Load()
+		if id, isDefined := definition.FindNode(s.nodeName); isDefined && definition.GetClusterClientPort(id) != 0 {
+			port = clusterPort
+		}
+		own := s.getOwnShard(port)
+		own.ranges = []slotRange{{last: model.SlotCount - 1}}
+		return []shard{own}
 	}
-	shards := make([]shard, len(nodes))
-	for index, node := range nodes {
-		host, portText, _ := net.SplitHostPort(node.ClientAddress) // A valid cluster file supplied the address.
-		port, _ := strconv.Atoi(portText)
-		shards[index] = shard{id: s.computeNodeID(node.Name), host: host, port: port, isSelf: node.Name == s.nodeName}
+	shards := make([]shard, len(current.nodes))
+	for index, node := range current.nodes {
+		shards[index] = s.newShard(node.Name, current.getAddress(index, current.advertisedPort))
 	}
-	for _, slots := range ranges {
+	for _, slots := range current.owners.listRanges(includeAll) {
 		shards[slots.owner].ranges = append(shards[slots.owner].ranges, slots)
 	}
-	return slices.DeleteFunc(shards, func(shard shard) bool { return len(shard.ranges) == 0 })
+	if current.self < 0 {
+		shards = append(shards, s.getOwnShard(current.advertisedPort))
+	}
+	return slices.DeleteFunc(shards, func(shard shard) bool { return len(shard.ranges) == 0 && !shard.isSelf })
+}
+
+func (s *Server) listSlotOwners() []shard {
+	return slices.DeleteFunc(s.listShards(), func(shard shard) bool { return len(shard.ranges) == 0 })
 }
 
 // refuseIfIsolated makes a library ask another node for the slots, and keep those that it has if none answers.
 func refuseIfIsolated(describe func(*connection, [][]byte) (any, error)) func(*connection, [][]byte) (any, error) {
 	return func(c *connection, arguments [][]byte) (any, error) {
 		if c.server.router.IsIsolated() {
-			return nil, errors.New("UNAVAILABLE the slots are unknown: this node reaches no metadata leader and at most a minority of the other nodes")
+			return nil, errIsolated
 		}
 		c.paceSlotRequests()
 		return describe(c, arguments)
@@ -81,16 +112,18 @@ func describeSlots(c *connection, _ [][]byte) (any, error) {
 
 func describeShards(c *connection, _ [][]byte) (any, error) {
 	var reply []any
-	for _, shard := range c.server.listShards() {
+	portField := "port"
+	if c.server.endpoint.Credential != nil {
+		portField = "tls-port"
+	}
+	for _, shard := range c.server.listSlotOwners() {
 		var bounds []any
 		for _, slots := range shard.ranges {
 			bounds = append(bounds, slots.first, slots.last)
 		}
-		node := mapReply{"id", shard.id, "port", shard.port}
-		if c.server.endpoint.Credential != nil {
-			node = append(node, "tls-port", shard.port)
+		node := mapReply{
+			"id", shard.id, portField, shard.port, "ip", shard.host, "endpoint", shard.host, "role", "master", "replication-offset", 0, "health", "online",
 		}
-		node = append(node, "ip", shard.host, "endpoint", shard.host, "role", "master", "replication-offset", 0, "health", "online")
 		reply = append(reply, mapReply{"slots", bounds, "nodes", []any{node}})
 	}
 	return reply, nil
@@ -114,7 +147,7 @@ func describeNodes(c *connection, _ [][]byte) (any, error) {
 
 // describeCluster reports the state ok while any partition has a server. With another, ioredis would stop using those that serve.
 func describeCluster(c *connection, _ [][]byte) (any, error) {
-	shardCount := len(c.server.listShards())
+	shardCount := len(c.server.listSlotOwners())
 	_, servers := c.server.router.ListNodes()
 	keyMap, _ := c.server.router.GetKeyMap()
 	state, failedCount := "fail", model.SlotCount

@@ -3,7 +3,6 @@ package resp
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -119,66 +118,34 @@ func TestClientNameLastsUntilReset(t *testing.T) {
 		"-ERR wrong number .*", `\+RESET`, `\$-1`)
 }
 
-func TestOnlyAClientThatRoutesBySlotsIsRedirected(t *testing.T) {
-	f := startFixture(t)
-	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
-	require.Equal(t, []int{0x31c3, 0x31c3, 12182}, []int{model.ComputeSlot([]byte("123456789")), model.ComputeSlot([]byte("a{123456789}{b}")), model.ComputeSlot([]byte("foo"))})
-	ownedKeys := listOwnedKeys()
-	for _, variant := range []struct {
-		library  string
-		keys     []string
-		expected string
-	}{
-		{"ioredis", ownedKeys, "-MOVED 12182 127.0.0.1:4"},
-		{"other", ownedKeys, ":0"},
-		{"ioredis", slices.Repeat(ownedKeys[:3], 30), ":0"},
-		{"ioredis", append([]string{"foo"}, ownedKeys...), ":0"},
-	} {
-		client := f.dialBeforeMove(variant.library, variant.keys)
-		client.sendInput("EXISTS foo\n")
-		client.requireLines(variant.expected)
-	}
-}
-
-// listOwnedKeys returns keys in the slots of the first of three nodes.
-func listOwnedKeys() []string {
-	var ownedKeys []string
-	for index := 0; len(ownedKeys) < 30; index++ {
-		if key := fmt.Sprint(index); model.ComputeSlot([]byte(key)) < model.SlotCount/6 {
-			ownedKeys = append(ownedKeys, key)
-		}
-	}
-	return ownedKeys
-}
-
-// dialWithKeys returns a connection of library that has read keys.
-func (f *fixture) dialWithKeys(library string, keys []string) *rawClient {
-	client := f.dialServer()
-	client.sendInput("CLIENT SETINFO LIB-NAME %s\nCLIENT SETINFO LIB-VER 6.2.0\nEXISTS %s\n", library, strings.Join(keys, "\nEXISTS "))
-	client.requireLines(append([]string{`\+OK`, `\+OK`}, slices.Repeat([]string{":0"}, len(keys))...)...)
-	return client
-}
-
 // movePartition returns once the connections' next commands see that node serves partition.
 func (f *fixture) movePartition(partition model.PartitionID, node model.NodeID) {
 	f.cluster.SetRoute(partition, wire.RouteWritable, node)
+	f.waitForServer(partition, int(node))
+}
+
+func (f *fixture) waitForServer(partition model.PartitionID, server int) {
 	routertest.WaitUntil(f.t, func() bool {
-		return f.server.getSlotMoves(f.readClock()).owners[model.ComputeSlot(f.cluster.FindKey(partition))] == int(node)
+		table, err := f.server.waitForSlotTable()
+		return err == nil && table != nil && table.servers[partition] == server
 	})
 }
 
-// dialBeforeMove is dialWithKeys, after which the slot of the key foo moves between the other two nodes.
-func (f *fixture) dialBeforeMove(library string, keys []string) *rawClient {
-	client := f.dialWithKeys(library, keys)
-	_, servers := f.server.router.ListNodes()
-	f.movePartition(4, model.NodeID(3-servers[4]))
-	return client
+func TestClusterNodesHasThisNodeWithoutSlots(t *testing.T) {
+	f, ctx := startFixture(t), t.Context()
+	client := f.newRedisClient()
+	f.movePartition(0, 1)
+	f.movePartition(3, 1)
+	require.Contains(t, client.ClusterNodes(ctx).Val(), client.ClusterMyID(ctx).Val()+" 127.0.0.1:4@0 myself,master - 0 0 0 connected\n")
+	require.Len(t, client.ClusterShards(ctx).Val(), 2)
+	require.Contains(t, client.ClusterInfo(ctx).Val(), "cluster_size:2\r\n")
 }
 
-func TestRedirectionKeepsTheOrderOfWrites(t *testing.T) {
-	f := startFixture(t)
-	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
-	client := f.dialBeforeMove("ioredis", listOwnedKeys())
-	client.sendInput("SET foo a\nSET foo b\n")
-	client.requireLines(`\+OK`, `\+OK`)
+func TestClusterShardsHasOnlyTheTLSPortOfASecureNode(t *testing.T) {
+	f := startSecureServer(t, defaultLimits)
+	client := redis.NewClient(&redis.Options{Addr: f.address, TLSConfig: f.tlsConfig, Password: f.password, ReadTimeout: routertest.Timeout})
+	defer client.Close()
+	shards := fmt.Sprint(client.Do(t.Context(), "CLUSTER", "SHARDS").Val())
+	require.Contains(t, shards, " tls-port:")
+	require.NotContains(t, shards, " port:")
 }

@@ -42,11 +42,15 @@ type connection struct {
 	session
 	server *Server
 	// socket is client, or TLS above it.
-	socket   net.Conn
-	client   *clientSocket
-	id       int64
-	parser   *parser
-	pipeline *pipeline
+	socket net.Conn
+	client *clientSocket
+	id     int64
+	port   portKind
+	// acceptedAt is the clock reading at the start of the connection.
+	acceptedAt   time.Duration
+	redirections redirectionSet
+	parser       *parser
+	pipeline     *pipeline
 	// readDeadline is zero between commands, and is set by the first read inside one.
 	readDeadline time.Time
 	isInCommand  bool
@@ -60,9 +64,10 @@ type connection struct {
 	quitting bool
 }
 
-func newConnection(server *Server, socket net.Conn, client *clientSocket, id int64) *connection {
+func newConnection(server *Server, socket net.Conn, client *clientSocket, id int64, port portKind) *connection {
 	c := &connection{
 		session: newSession(server), server: server, socket: socket, client: client, id: id, pipeline: newPipeline(server, socket, client),
+		port: port, acceptedAt: server.readClock(),
 	}
 	c.parser = newParser(c)
 	return c
@@ -160,11 +165,6 @@ func (c *connection) serveCommand() error {
 	if err == nil && refusal == nil && c.limits != nil && command.spec.shared != nil {
 		refusal = c.checkKeys(command.iterateKeys(), command.spec.operation.IsWrite())
 	}
-	if err == nil && refusal == nil {
-		if refusal = c.checkSlot(command); errors.Is(refusal, errDisconnection) {
-			err = refusal
-		}
-	}
 	if err != nil {
 		c.pipeline.memory.addBytes(-command.heldBytes)
 		return err
@@ -196,7 +196,9 @@ func (c *connection) startCommand(command *command) (reply []byte, refusal error
 	case spec.shared == nil:
 		reply, refusal = c.planExec(command)
 	default:
-		refusal = c.planCommand(command)
+		if refusal = c.checkSlot(command.arguments[0], command.arrivalTime); refusal == nil {
+			refusal = c.planCommand(command)
+		}
 	}
 	if size := command.heldBytes; reply == nil && refusal == nil && errors.Is(c.pipeline.addKeyCommand(command), router.ErrOverloaded) {
 		c.pipeline.refusedBytes += size
@@ -256,7 +258,7 @@ func (c *connection) readArguments(command *command, argumentCount int) (refusal
 	if refusal != nil {
 		return refusal, nil
 	}
-	c.noteHandshakeCommand(command.spec, name, argumentCount-1)
+	c.noteHandshakeCommand(command.spec)
 	scopeRefusal := cmp.Or(c.recheckPassword(), c.checkScope(command.spec.scope))
 	if scopeRefusal != nil && command.spec.noteRefusal == nil {
 		return scopeRefusal, nil

@@ -22,7 +22,7 @@ func TestSlowScanAdvancesBesideOtherScans(t *testing.T) {
 	table, other := &f.server.cursors, router.Cursor{Key: []byte("other")}
 	_, cursor := first.Scan(ctx, 0, "", 1).Val()
 	for range maxCursorCount {
-		table.markUsed(table.encodeCursor(other))
+		table.markUsed(table.encodeCursor(other, 0))
 	}
 	keys, cursor := second.Scan(ctx, cursor, "", 1).Val()
 	require.Equal(t, []string{"b"}, keys, "on another connection, after scans that advance")
@@ -31,7 +31,7 @@ func TestSlowScanAdvancesBesideOtherScans(t *testing.T) {
 	table.mutex.Unlock()
 	require.Equal(t, 1, unusedCount)
 	for range maxCursorCount {
-		table.encodeCursor(other)
+		table.encodeCursor(other, 0)
 	}
 	keys, _ = second.Scan(ctx, cursor, "", 1).Val()
 	require.Equal(t, []string{"c"}, keys, "on the same connection, after abandoned scans")
@@ -41,16 +41,16 @@ func TestLatestCursorsOutlastAbandonedScans(t *testing.T) {
 	for _, keySize := range []int{1, model.MaxKeySize} {
 		table, cursor := cursorTable{handleBits: 40}, router.Cursor{Key: make([]byte, keySize)}
 		for range maxCursorCount {
-			table.encodeCursor(cursor)
+			table.encodeCursor(cursor, 0)
 		}
 		latest := make([]uint64, maxUsedCursorCount)
 		for index := range latest {
-			if latest[index] = table.encodeCursor(cursor); index%2 == 0 {
+			if latest[index] = table.encodeCursor(cursor, 0); index%2 == 0 {
 				table.markUsed(latest[index])
 			}
 		}
 		for _, encoded := range latest {
-			require.Len(t, table.decodeCursor(encoded).Key, keySize)
+			require.Len(t, table.getPosition(encoded).Key, keySize)
 		}
 	}
 }
@@ -58,7 +58,7 @@ func TestLatestCursorsOutlastAbandonedScans(t *testing.T) {
 func TestCursorsOfLongKeysHoldBoundedMemory(t *testing.T) {
 	table, cursor := cursorTable{handleBits: 40}, router.Cursor{Key: make([]byte, model.MaxKeySize)}
 	for range maxCursorCount {
-		table.encodeCursor(cursor)
+		table.encodeCursor(cursor, 0)
 	}
 	require.Len(t, table.keys, maxCursorBytes/model.MaxKeySize)
 }
@@ -74,4 +74,9 @@ func TestLongPatternShortensThePage(t *testing.T) {
 		keys, _ := client.Scan(ctx, 0, pattern, 1000).Val()
 		require.Len(t, keys, expectedCount)
 	}
+}
+
+func (t *cursorTable) getPosition(encoded uint64) router.Cursor {
+	cursor, _ := t.decodeCursor(encoded)
+	return cursor
 }

@@ -12,8 +12,9 @@ var errNoDefinition = newRefusal(errors.New("the node has not registered, so it 
 // RequireDefinition refuses the commands that are split by partition until SetDefinition.
 func (s *Server) RequireDefinition() { s.lacksDefinition.Store(true) }
 
-// SetDefinition applies the lease and the key hash of definition.
+// SetDefinition applies the cluster ports, the lease and the key hash of definition.
 func (s *Server) SetDefinition(definition *model.Definition) {
+	s.definition.Store(definition)
 	s.SetLease(definition.Settings.Lease)
 	s.router.PresumeKeyHash(definition.KeyHash)
 	s.lacksDefinition.Store(false)

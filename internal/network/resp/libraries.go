@@ -1,9 +1,14 @@
 package resp
 
 import (
-	"fmt"
+	"net"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 )
 
 // Some libraries take a reply for a statement about other commands. Their connections get a form that they cannot misread.
@@ -17,13 +22,6 @@ func (s *session) isGoRedis() bool {
 func (s *session) isIORedis() bool { return strings.HasPrefix(s.labels.libraryName, "ioredis") }
 
 func (s *session) isRedisPy() bool { return strings.HasPrefix(s.labels.libraryName, "redis-py") }
-
-// hasLibraryVersion reports whether the client has stated at least that version of its library.
-func (s *session) hasLibraryVersion(minMajor, minMinor int) bool {
-	var major, minor int
-	_, _ = fmt.Sscanf(s.labels.libraryVersion, "%d.%d", &major, &minor)
-	return major > minMajor || major == minMajor && minor >= minMinor
-}
 
 // resendRule says after which errors a library's resend would repeat or reorder other commands.
 type resendRule uint8
@@ -64,4 +62,21 @@ func (c *command) preventResend(output []byte, start int) []byte {
 		return slices.Insert(output, start+prefixSize, ':')
 	}
 	return output
+}
+
+// slotRetryDelay is about the time from a crash to the change of the routes.
+const slotRetryDelay = 200 * time.Millisecond
+
+// paceSlotRequests delays a host that repeats its request for the slots. After a crash, redis-py uses up its three retries
+// without a pause.
+func (c *connection) paceSlotRequests() {
+	if !c.isRedisPy() {
+		return
+	}
+	host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
+	deadline := &c.server.slotRetryDeadlines[uint8(xxh3.HashString(host))]
+	if int64(c.server.readClock()) < deadline.Load() {
+		_ = sleep.ForDuration(c.server.readCtx, slotRetryDelay)
+	}
+	deadline.Store(int64(c.server.readClock() + slotRetryDelay))
 }

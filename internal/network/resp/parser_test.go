@@ -76,7 +76,7 @@ func FuzzConnection(f *testing.F) {
 	established := fixture.newEstablishedSocket()
 	f.Fuzz(func(t *testing.T, input []byte) {
 		socket := &memorySocket{input: bytes.NewReader(input)}
-		connection := newConnection(fixture.server, socket, established, 1)
+		connection := newConnection(fixture.server, socket, established, 1, proxyPort)
 		connection.serveCommands()
 		require.Zero(t, connection.pipeline.memory.heldBytes.Load())
 		require.Empty(t, connection.pipeline.queues)

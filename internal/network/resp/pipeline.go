@@ -159,12 +159,6 @@ func (p *pipeline) waitUntilDrained() {
 	p.waitUntil(func() bool { return p.head == nil && len(p.output) == 0 && !p.flushing })
 }
 
-func (p *pipeline) hasCommands() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.head != nil
-}
-
 // addReply adds a command whose reply is known.
 func (p *pipeline) addReply(command *command, reply []byte) {
 	command.reply = reply

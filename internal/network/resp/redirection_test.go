@@ -1,73 +1,192 @@
 package resp
 
 import (
+	"fmt"
+	"net"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
+	"github.com/pinecrest-freight/salvor/internal/network/router"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// ioredis resends a redirected command on a new connection. An equal command on the old one is a new command.
-func TestNoCommandOnARedirectedKeyRunsOnTheOldConnection(t *testing.T) {
+// openClusterPort starts the second listener, and gives node i the cluster port 14+i.
+func (f *fixture) openClusterPort() {
+	listener, err := net.Listen("tcp", porttest.ReserveAddress(f.t))
+	require.NoError(f.t, err)
+	f.clusterAddress = listener.Addr().String()
+	go func() { _ = f.server.ServeClusterClients(listener) }()
+	f.setClusterPorts(14, 15, 16)
+}
+
+// setClusterPorts returns once the slot table has ports.
+func (f *fixture) setClusterPorts(ports ...uint16) {
+	definition := &model.Definition{NodeNames: []string{"n0", "n1", "n2"}, ClusterClientPorts: ports}
+	f.server.definition.Store(definition)
+	routertest.WaitUntil(f.t, func() bool {
+		table, err := f.server.waitForSlotTable()
+		return err == nil && table.definition == definition
+	})
+}
+
+func (f *fixture) dialClusterPort() *rawClient { return f.dialAddress(f.clusterAddress) }
+
+func (f *fixture) advanceClock(duration time.Duration) { f.clockOffset.Add(int64(duration)) }
+
+func startClusterPortFixture(t *testing.T) *fixture {
 	f := startFixture(t)
-	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
-	client := f.dialBeforeMove("ioredis", listOwnedKeys())
-	client.sendInput("SET foo locked\n")
-	client.requireLines("-MOVED 12182 .*")
-	for _, line := range []string{"SET foo locked", "SET foo unlocked", "GET foo", "MGET bar foo", "DEL bar foo"} {
-		client.sendInput("%s\n", line)
-		client.requireLines("-TRYAGAIN: request not applied: .*")
+	f.openClusterPort()
+	return f
+}
+
+func formatMoved(key []byte, port int) string {
+	return fmt.Sprintf("-MOVED %d 127.0.0.1:%d", model.ComputeSlot(key), port)
+}
+
+func TestOnlyTheClusterPortRedirects(t *testing.T) {
+	f := startClusterPortFixture(t)
+	require.Equal(t, []int{0x31c3, 0x31c3, 12182},
+		[]int{model.ComputeSlot([]byte("123456789")), model.ComputeSlot([]byte("a{123456789}{b}")), model.ComputeSlot([]byte("foo"))})
+	own, foreign := f.cluster.FindKey(0), f.cluster.FindKey(1)
+	for _, library := range []string{`""`, "ioredis", "redis-py", "go-redis", "node-redis"} {
+		input := fmt.Sprintf("CLIENT SETINFO LIB-NAME %s\nEXISTS %s\nDEL %s\nEXISTS %[2]s %[3]s\nEXISTS %[3]s %[2]s\n", library, own, foreign)
+		proxy, cluster := f.dialServer(), f.dialClusterPort()
+		proxy.sendInput("%s", input)
+		proxy.requireLines(`\+OK`, ":0", ":0", ":0", ":0")
+		cluster.sendInput("%s", input)
+		cluster.requireLines(`\+OK`, ":0", formatMoved(foreign, 15), ":0", formatMoved(foreign, 15))
 	}
-	client.sendInput("SET {foo}:other foo\n")
-	client.requireLines(`\+OK`)
-
-	replacement := f.dialWithKeys("ioredis", []string{"foo"})
-	replacement.sendInput("SET foo locked\n")
-	replacement.requireLines(`\+OK`)
 }
 
-func TestRedirectedCommandReservesEachOfItsKeys(t *testing.T) {
-	f := startFixture(t)
-	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
-	client := f.dialBeforeMove("ioredis", listOwnedKeys())
-	client.sendInput("DEL foo bar\n")
-	client.requireLines("-MOVED 12182 .*")
-	client.sendInput("SET bar value\n")
-	client.requireLines("-TRYAGAIN: request not applied: .*")
-}
-
-func TestOnlyIORedisThatReplacesItsConnectionIsRedirected(t *testing.T) {
-	f := startFixture(t)
-	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
-	for version, expected := range map[string]string{`""`: ":0", "5.11.0": ":0", "6.1.9": ":0", "6.10.0": "-MOVED .*", "7.0.0": "-MOVED .*"} {
-		client := f.dialBeforeMove("ioredis", listOwnedKeys())
-		client.sendInput("CLIENT SETINFO LIB-VER %s\n", version)
-		client.requireLines(`\+OK`)
-		client.sendInput("EXISTS foo\n")
-		client.requireLines(expected)
+// SCAN returns keys in the order of their slots, so a standalone client can stay within one node's slots.
+func TestProxyPortServesAClientWithTheKeysOfAClusterClientWhileSlotsMove(t *testing.T) {
+	f := startClusterPortFixture(t)
+	client := f.dialWithHandshake("client SETINFO LIB-NAME ioredis; client SETINFO LIB-VER 6.2.0")
+	for node := range model.NodeID(3) {
+		f.movePartition(0, node)
+		f.advanceClock(redirectionDelay)
+		for index := range 1000 {
+			if key := fmt.Append(nil, index); f.cluster.Config.GetKeyMap().FindPartition(key) == 0 {
+				client.sendInput("EXISTS %s\n", key)
+				client.requireLines(":0")
+			}
+		}
 	}
 }
 
-// Only the standalone client of ioredis sends this handshake.
-func TestIORedisWithNotificationsIsNotRedirected(t *testing.T) {
-	f := startFixture(t)
-	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
-	client := f.dialBeforeMove("ioredis", listOwnedKeys())
-	client.sendInput("HELLO 3\nCLIENT MAINT_NOTIFICATIONS ON moving-endpoint-type internal-ip\n")
-	client.requireLines(append(slices.Repeat([]string{".*"}, 26), `\+OK`)...)
-	client.sendInput("EXISTS foo\n")
-	client.requireLines(":0")
+func TestClusterPortsAreNamedOnceEveryServingNodeHasOne(t *testing.T) {
+	f, ctx := startClusterPortFixture(t), t.Context()
+	requireAddresses := func(firstPort int) {
+		var addresses []string
+		for _, slots := range f.newRedisClient().ClusterSlots(ctx).Val() { //nolint:staticcheck // Most libraries use this command.
+			addresses = append(addresses, slots.Nodes[0].Addr)
+		}
+		require.Equal(t, []string{fmt.Sprint("127.0.0.1:", firstPort), fmt.Sprint("127.0.0.1:", firstPort+1)}, addresses[:2])
+		client := f.dialClusterPort()
+		client.sendInput("GET %s\n", f.cluster.FindKey(1))
+		client.requireLines(formatMoved(f.cluster.FindKey(1), firstPort+1))
+	}
+	requireAddresses(14)
+	f.setClusterPorts(14, 15)
+	requireAddresses(4)
+	f.movePartition(2, 0)
+	f.movePartition(5, 0)
+	f.advanceClock(maxSlotTableAge)
+	requireAddresses(14)
 }
 
-// ioredis replaces its connection only if the host in MOVED equals the one in CLUSTER SLOTS.
+func TestMovedSlotIsForwardedUntilTheRedirectionDelay(t *testing.T) {
+	t.Parallel()
+	newTopology := func(owner int) *topology {
+		return &topology{nodes: make([]router.NodeState, 3), owners: slices.Repeat(slotMap{owner}, model.SlotCount), servers: []int{owner}}
+	}
+	const movedAt = time.Hour
+	table := newSlotTable(nil, newTopology(1), 0)
+	require.Equal(t, 1, table.findRedirection(0, 0))
+	table = newSlotTable(newSlotTable(table, newTopology(2), movedAt), newTopology(2), movedAt+time.Second)
+	require.Equal(t, noRedirection, table.findRedirection(0, movedAt+redirectionDelay-1))
+	require.Equal(t, 2, table.findRedirection(0, movedAt+redirectionDelay))
+	table.nodes[2].IsUnreachable = true
+	require.Equal(t, noRedirection, table.findRedirection(0, movedAt+redirectionDelay))
+}
+
+// Neither the library nor the earlier keys of a connection matter.
+func TestClusterPortRedirectsAfterAMove(t *testing.T) {
+	f := startClusterPortFixture(t)
+	key := f.cluster.FindKey(0)
+	earlier := f.dialClusterPort().sendHandshake("CLIENT SETINFO LIB-NAME redis-py")
+	f.movePartition(0, 2)
+	f.advanceClock(redirectionDelay)
+	for _, client := range []*rawClient{earlier, f.dialClusterPort()} {
+		client.sendInput("SET %s first\nSET %[1]s second\n", key)
+		client.requireLines(formatMoved(key, 16), formatMoved(key, 16))
+	}
+	require.Zero(t, f.cluster.GetApplyCount(key))
+}
+
+// A node cannot tell where a pipeline ends, and a library resends a redirected first write after the second.
+func TestNoCommandOvertakesARedirectedOne(t *testing.T) {
+	for name, nextOwner := range map[string]model.NodeID{"the slot comes to this node": 0, "the slot goes to a third node": 2} {
+		t.Run(name, func(t *testing.T) {
+			f := startClusterPortFixture(t)
+			client, key := f.dialClusterPort(), f.cluster.FindKey(1)
+			client.sendInput("SET %s first\n", key)
+			client.requireLines(formatMoved(key, 15))
+			f.movePartition(1, nextOwner)
+			for range 2 {
+				client.sendInput("SET %s second\nGET %[1]s\nMULTI\nDEL %[1]s\nEXEC\nEXISTS %s\n", key, f.cluster.FindKey(0))
+				client.requireLines("-TRYAGAIN: .*", "-TRYAGAIN: .*", `\+OK`, queued, "-TRYAGAIN: .*", ":0")
+				f.advanceClock(redirectionDelay)
+			}
+			require.Zero(t, f.cluster.GetApplyCount(key))
+			f.advanceClock(redirectionLifetime - 2*redirectionDelay)
+			client.sendInput("EXISTS %s\n", key)
+			client.requireLines(map[model.NodeID]string{0: ":0", 2: formatMoved(key, 16)}[nextOwner])
+		})
+	}
+}
+
+func TestTransactionIsRedirectedAsAWhole(t *testing.T) {
+	f := startClusterPortFixture(t)
+	client, key := f.dialClusterPort(), f.cluster.FindKey(1)
+	client.sendInput("MULTI\nPING\nSET %s a\nGET %[1]s\nEXEC\nMULTI\nPING\nEXEC\n", key)
+	client.requireLines(`\+OK`, queued, queued, queued, formatMoved(key, 15), `\+OK`, queued, `\*1`, `\+PONG`)
+	require.Zero(t, f.cluster.GetApplyCount(key))
+}
+
+func TestTransactionWithAWatchIsNotRedirected(t *testing.T) {
+	f := startClusterPortFixture(t)
+	client, key := f.dialClusterPort(), f.cluster.FindKey(1)
+	client.sendInput("WATCH %s\nEXISTS %[1]s\nMULTI\nSET %[1]s a\nEXEC\nEXISTS %[1]s\n", key)
+	client.requireLines(`\+OK`, ":0", `\+OK`, queued, `\*1`, `\+OK`, formatMoved(key, 15))
+}
+
+// ioredis takes the host of MOVED for another node unless it equals the one in CLUSTER SLOTS.
 func TestRedirectionHasTheIPv6HostOfTheSlotMap(t *testing.T) {
 	t.Parallel()
 	cluster := routertest.Start(t, 6)
-	cluster.Config.Nodes[0].ClientAddress = "[::1]:4"
+	address := cluster.Config.Nodes[1].GetAddress(1)
+	address.ClientAddress = "[::1]:5"
+	cluster.SetRoutes(nil, address)
 	f := startServer(t, cluster, defaultLimits)
-	slotClient := f.newRedisClient()
-	routertest.WaitUntil(t, func() bool { return len(slotClient.ClusterShards(t.Context()).Val()) == 3 })
-	client := f.dialBeforeMove("ioredis", listOwnedKeys())
+	f.openClusterPort()
+	client := f.dialClusterPort()
 	client.sendInput("EXISTS foo\n")
-	client.requireLines("-MOVED 12182 ::1:4")
+	client.requireLines("-MOVED 12182 ::1:15")
+}
+
+func TestPushNamesThePortsThatItsClientUses(t *testing.T) {
+	f := startClusterPortFixture(t)
+	const handshake = "HELLO 3; CLIENT MAINT_NOTIFICATIONS ON"
+	clients := map[string]*rawClient{"5": f.dialWithHandshake(handshake), "15": f.dialClusterPort().sendHandshake(handshake)}
+	f.cluster.SetRoutes([]wire.Route{{Partition: 1}, {Partition: 4}})
+	for port, client := range clients {
+		client.requireLines(">3", `\+SMIGRATED`, `:\d+`, `\*\d`, `\*3`, `\$\d+`, "127.0.0.1:"+port)
+	}
 }

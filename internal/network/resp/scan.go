@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tidwall/redcon"
 
@@ -45,12 +46,15 @@ type cursorTable struct {
 type storedCursor struct {
 	encoded uint64
 	key     []byte
-	isUsed  bool
+	// startTime is the clock reading at the scan's first call on a cluster port, or else 0.
+	startTime time.Duration
+	isUsed    bool
 }
 
-func (t *cursorTable) encodeCursor(cursor router.Cursor) uint64 {
+// encodeCursor takes storedCursor.startTime.
+func (t *cursorTable) encodeCursor(cursor router.Cursor, startTime time.Duration) uint64 {
 	encoded := uint64(cursor.Partition) << t.handleBits
-	if len(cursor.Key) == 0 {
+	if len(cursor.Key) == 0 && startTime == 0 {
 		return encoded
 	}
 	t.mutex.Lock()
@@ -61,7 +65,7 @@ func (t *cursorTable) encodeCursor(cursor router.Cursor) uint64 {
 	if t.keys == nil {
 		t.keys = make(map[uint64]*list.Element)
 	}
-	t.keys[encoded], t.keyBytes = t.unused.PushBack(&storedCursor{encoded: encoded, key: cursor.Key}), t.keyBytes+len(cursor.Key)
+	t.keys[encoded], t.keyBytes = t.unused.PushBack(&storedCursor{encoded: encoded, key: cursor.Key, startTime: startTime}), t.keyBytes+len(cursor.Key)
 	for len(t.keys) > maxCursorCount || t.keyBytes > maxCursorBytes || t.used.Len() > maxUsedCursorCount {
 		// The used cursors take at most half of maxCursorBytes, so the latest maxUsedCursorCount of each list remain.
 		victims := &t.unused
@@ -85,14 +89,16 @@ func (t *cursorTable) markUsed(encoded uint64) {
 	}
 }
 
-func (t *cursorTable) decodeCursor(encoded uint64) router.Cursor {
+// decodeCursor is the inverse of encodeCursor. The startTime of an unknown cursor is 0.
+func (t *cursorTable) decodeCursor(encoded uint64) (cursor router.Cursor, startTime time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	cursor := router.Cursor{Partition: model.PartitionID(encoded >> t.handleBits)}
+	cursor.Partition = model.PartitionID(encoded >> t.handleBits)
 	if element := t.keys[encoded]; element != nil {
-		cursor.Key = element.Value.(*storedCursor).key
+		stored := element.Value.(*storedCursor)
+		cursor.Key, startTime = stored.key, stored.startTime
 	}
-	return cursor
+	return cursor, startTime
 }
 
 // handleScan runs alone in its pipeline: after all earlier commands, and before all later ones.
@@ -111,27 +117,35 @@ func handleScan(c *connection, arguments [][]byte) ([]byte, error) {
 		return nil, err
 	}
 	count := pattern.LimitKeyCount(options.count)
-	cursor := server.cursors.decodeCursor(encoded)
+	cursor, startTime := server.cursors.decodeCursor(encoded)
 	if encoded == c.lastCursor.encoded {
-		cursor.Key = c.lastCursor.key
+		cursor.Key, startTime = c.lastCursor.key, c.lastCursor.startTime
+	}
+	if encoded == 0 && c.port == clusterPort {
+		startTime = server.readClock()
 	}
 	c.pipeline.waitForOperations()
+	scope, err := c.getScanScope(startTime)
+	if err != nil {
+		return nil, err
+	}
+	cursor, end := scope.findRun(cursor)
 	reservedBytes := count * model.MaxKeySize
 	if !c.pipeline.memory.reserveBytes(reservedBytes) {
 		reservedBytes, count = 0, min(count, kvcommand.DefaultScanCount) // COUNT is a hint.
 	}
 	result, err := server.router.Scan(server.socketCtx, cursor, router.ScanOptions{
-		Count: count, MaySkip: options.maySkip, Limits: c.limits, Type: options.valueType, Timeout: server.getRequestTimeout(),
+		Count: count, MaySkip: options.maySkip, Limits: c.limits, Type: options.valueType, End: end, Timeout: server.getRequestTimeout(),
 	})
 	c.pipeline.memory.addBytes(-reservedBytes)
 	if err != nil {
 		return nil, err
 	}
-	if int(result.Next.Partition) == server.cluster.Partitions {
-		result.Next = router.Cursor{}
+	if result.Next, _ = scope.findRun(result.Next); int(result.Next.Partition) == server.cluster.Partitions {
+		result.Next, startTime = router.Cursor{}, 0
 	}
-	result.Keys = slices.DeleteFunc(result.Keys, func(key []byte) bool { return !pattern.MatchKey(key) })
-	next := storedCursor{encoded: server.cursors.encodeCursor(result.Next), key: result.Next.Key}
+	result.Keys = slices.DeleteFunc(result.Keys, func(key []byte) bool { return !scope.includesKey(key) || !pattern.MatchKey(key) })
+	next := storedCursor{encoded: server.cursors.encodeCursor(result.Next, startTime), key: result.Next.Key, startTime: startTime}
 	reply := options.formatReply(next.encoded, &result)
 	if !c.pipeline.memory.hasCapacity(int64(len(reply))) {
 		return nil, errNoMemory

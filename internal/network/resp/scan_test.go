@@ -99,13 +99,13 @@ func TestScanRefusesInvalidArguments(t *testing.T) {
 func TestEvictedCursorRestartsItsPartition(t *testing.T) {
 	table := cursorTable{handleBits: 40}
 	cursor := router.Cursor{Partition: 5, Key: []byte("key")}
-	encoded := table.encodeCursor(cursor)
-	require.Equal(t, cursor, table.decodeCursor(encoded))
+	encoded := table.encodeCursor(cursor, 0)
+	require.Equal(t, cursor, table.getPosition(encoded))
 	for range maxCursorCount {
-		table.encodeCursor(cursor)
+		table.encodeCursor(cursor, 0)
 	}
 	require.Len(t, table.keys, maxCursorCount)
-	require.Equal(t, router.Cursor{Partition: 5}, table.decodeCursor(encoded))
+	require.Equal(t, router.Cursor{Partition: 5}, table.getPosition(encoded))
 }
 
 func TestCursorsAreExactAsFloat64(t *testing.T) {
@@ -113,9 +113,9 @@ func TestCursorsAreExactAsFloat64(t *testing.T) {
 		server := NewServer(config.NewCluster(partitionCount), &transport.Endpoint{}, "n0", 1)
 		for range 100 {
 			cursor := router.Cursor{Partition: model.PartitionID(partitionCount - 1), Key: []byte("key")}
-			encoded := server.cursors.encodeCursor(cursor)
+			encoded := server.cursors.encodeCursor(cursor, 0)
 			require.Less(t, encoded, uint64(1<<53))
-			require.Equal(t, cursor, server.cursors.decodeCursor(encoded))
+			require.Equal(t, cursor, server.cursors.getPosition(encoded))
 		}
 		server.Close()
 	}

@@ -1,6 +1,9 @@
 // Package resp serves the Redis protocol on a node. Every command passes through a router.Router, so the Go client
 // and RESP share one retry policy. For the node's own partitions that is a function call, and its event loop writes the reply.
 //
+// The proxy port serves every key. The cluster port redirects to the owner of a key's slot, and scans only its own slots. The port
+// alone decides that: no behaviour of a client does.
+//
 // Each connection has one goroutine that parses commands and adds them to a pipeline. The pipeline runs
 // commands on different keys concurrently, runs those on one key in order, and writes replies in order.
 //
@@ -22,6 +25,7 @@ import (
 	"github.com/tidwall/redcon"
 	"golang.org/x/time/rate"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/discovery"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
@@ -84,8 +88,12 @@ type Server struct {
 	slotNotifier   *slotNotifier
 	commandSpecs   []commandSpec
 	refusalLimiter *rate.Limiter
+	// sockets is shared by both ports.
+	sockets *transport.Quota
 	// sharedBytes is the memory of all connections beyond their privateBytes.
 	sharedBytes atomic.Int64
+	// definition is the argument of SetDefinition, or nil.
+	definition atomic.Pointer[model.Definition]
 	// lacksDefinition is set from RequireDefinition until SetDefinition.
 	lacksDefinition atomic.Bool
 	// readAheadBytes is the size of all inputQueues.
@@ -120,12 +128,13 @@ func newServer(cluster *config.Cluster, endpoint *transport.Endpoint, nodeName s
 	server.router = router.New(cluster, endpoint, router.Config{
 		Timeout: limits.requestTimeout, MaxPendingRequests: 1 << 17, MaxPendingBytes: int(limits.sharedBytes), AfterSuccesses: server.replies.flushPipelines,
 	})
+	server.sockets = transport.NewQuota(limits.connectionCount + RefusalCount)
 	server.refusalLimiter = rate.NewLimiter(refusedBytesPerSecond, 2*maxCommandBytes)
 	server.cursors.handleBits = cursorBits - bits.Len(uint(cluster.Partitions-1))
 	server.readCtx, server.stopReading = context.WithCancel(context.Background())
 	server.socketCtx, server.closeSockets = context.WithCancel(context.Background())
 	server.pauses = startPauseDetector(server.readCtx, readClock)
-	server.slotNotifier, server.commandSpecs = &slotNotifier{subscribers: make(map[*pipeline]struct{})}, commandSpecs
+	server.slotNotifier, server.commandSpecs = &slotNotifier{subscribers: make(map[*pipeline]portKind)}, commandSpecs
 	return server
 }
 
@@ -138,14 +147,32 @@ func (s *Server) SetDirectory(directory *discovery.Directory) { s.router.SetDire
 // SetLocalNode is router.Router.SetLocalNode.
 func (s *Server) SetLocalNode(node router.LocalNode) { s.router.SetLocalNode(node) }
 
-// Serve accepts connections on a *net.TCPListener. It returns nil once listener is closed, which Close does too.
-func (s *Server) Serve(listener net.Listener) error {
-	limited := transport.NewQuota(s.limits.connectionCount + RefusalCount).LimitListener(listener)
-	defer context.AfterFunc(s.readCtx, func() { _ = limited.Close() })()
-	return s.endpoint.AcceptConns(&periodListener{Listener: limited, socket: listener.(*net.TCPListener), server: s, pauses: s.pauses}, s.handleSocket)
+// portKind is the port on which a connection has arrived.
+type portKind uint8
+
+const (
+	proxyPort portKind = iota
+	clusterPort
+	portKindCount
+)
+
+// Serve serves the proxy port on a *net.TCPListener. It returns nil once listener is closed, which Close does too.
+func (s *Server) Serve(listener net.Listener) error { return s.servePort(listener, proxyPort) }
+
+// ServeClusterClients is Serve for the cluster port.
+func (s *Server) ServeClusterClients(listener net.Listener) error {
+	go s.followSlotOwners()
+	return s.servePort(listener, clusterPort)
 }
 
-func (s *Server) handleSocket(socket net.Conn) {
+func (s *Server) servePort(listener net.Listener, port portKind) error {
+	limited := s.sockets.LimitListener(listener)
+	defer context.AfterFunc(s.readCtx, func() { _ = limited.Close() })()
+	return s.endpoint.AcceptConns(&periodListener{Listener: limited, socket: listener.(*net.TCPListener), server: s, pauses: s.pauses},
+		func(socket net.Conn) { s.handleSocket(socket, port) })
+}
+
+func (s *Server) handleSocket(socket net.Conn, port portKind) {
 	client := socket.(*clientSocket)
 	if credential := s.endpoint.Credential; credential != nil {
 		socket = client.startTLS(credential.NewServerConfig(tls.NoClientCert))
@@ -166,7 +193,7 @@ func (s *Server) handleSocket(socket net.Conn) {
 	defer context.AfterFunc(s.readCtx, interruptRead)()
 	defer context.AfterFunc(client.period, interruptRead)()
 	defer context.AfterFunc(s.socketCtx, func() { _ = socket.Close() })()
-	newConnection(s, socket, client, id).serveCommands()
+	newConnection(s, socket, client, id, port).serveCommands()
 }
 
 func (s *Server) addConnection(client *clientSocket) (id int64, isAdmitted bool) {

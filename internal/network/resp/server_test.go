@@ -32,6 +32,8 @@ type fixture struct {
 	cluster *routertest.Cluster
 	server  *Server
 	address string
+	// clusterAddress is empty until openClusterPort.
+	clusterAddress string
 	// clockOffset is the time that the server's clock has skipped.
 	clockOffset atomic.Int64
 	// clockGate stops every goroutine of the server at its next clock reading.
@@ -102,8 +104,10 @@ type rawClient struct {
 	reader *bufio.Reader
 }
 
-func (f *fixture) dialServer() *rawClient {
-	socket, err := net.Dial("tcp", f.address)
+func (f *fixture) dialServer() *rawClient { return f.dialAddress(f.address) }
+
+func (f *fixture) dialAddress(address string) *rawClient {
+	socket, err := net.Dial("tcp", address)
 	require.NoError(f.t, err)
 	require.NoError(f.t, socket.SetDeadline(time.Now().Add(routertest.Timeout)))
 	f.t.Cleanup(func() { _ = socket.Close() })

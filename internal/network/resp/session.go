@@ -53,7 +53,6 @@ type session struct {
 
 	handshake handshake
 	labels    clientLabels
-	slots     slotRefreshState
 }
 
 func newSession(server *Server) session {

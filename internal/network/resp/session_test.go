@@ -66,7 +66,7 @@ func TestMultiIsRecognizedWithoutMemory(t *testing.T) {
 	f := startFixture(t)
 	f.server.sharedBytes.Add(defaultLimits.sharedBytes)
 	defer f.server.sharedBytes.Add(-defaultLimits.sharedBytes)
-	c := newConnection(f.server, &memorySocket{input: strings.NewReader("MULTI\r\n")}, f.newEstablishedSocket(), 1)
+	c := newConnection(f.server, &memorySocket{input: strings.NewReader("MULTI\r\n")}, f.newEstablishedSocket(), 1, proxyPort)
 	c.pipeline.memory.heldBytes.Store(privateBytes)
 	require.NoError(t, c.serveCommand())
 	require.Equal(t, multiQueuing, c.transaction.phase)

@@ -31,7 +31,7 @@ type slotNotifier struct {
 	// startOnce starts followSlots at the first subscription.
 	startOnce   sync.Once
 	mutex       sync.Mutex
-	subscribers map[*pipeline]struct{}
+	subscribers map[*pipeline]portKind
 }
 
 func setSlotNotifications(c *connection, arguments [][]byte) (any, error) {
@@ -61,13 +61,13 @@ func (c *connection) subscribeToSlots() {
 	}
 	c.server.router.Start()
 	c.server.slotNotifier.startOnce.Do(func() { go c.server.followSlots(c.server.readTopology(routedConnectivity)) })
-	c.server.slotNotifier.addSubscriber(c.pipeline)
+	c.server.slotNotifier.addSubscriber(c.pipeline, c.port)
 }
 
-func (n *slotNotifier) addSubscriber(subscriber *pipeline) {
+func (n *slotNotifier) addSubscriber(subscriber *pipeline, port portKind) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.subscribers[subscriber] = struct{}{}
+	n.subscribers[subscriber] = port
 }
 
 // removeSubscriber returns once no further push can reach subscriber.
@@ -88,21 +88,19 @@ func (s *Server) followSlots(announced *topology) {
 			return
 		case <-s.router.GetRouteChanges():
 		case <-ticker.C:
-			if pushes := departures.appendRepetitions(nil, announced); len(pushes) > 0 {
-				s.slotNotifier.pushToSubscribers(pushes)
-			}
+			s.slotNotifier.pushToSubscribers(departures.listRepetitions(announced))
 			if announced == nil || announced.isIsolated == s.router.IsIsolated() {
 				continue
 			}
 		}
 		current := s.waitForTopology(routedConnectivity)
 		if announced != nil && current != nil && current.hasFurtherOwner(announced) && !announced.hasFurtherOwner(current) {
-			s.slotNotifier.pushToSubscribers(appendIntroduction(nil, announced, current))
+			s.slotNotifier.pushToSubscribers(listIntroduction(announced, current))
 			_ = sleep.ForDuration(s.readCtx, introductionDelay)
 			current = s.waitForTopology(routedConnectivity)
 		}
 		if announced != nil && current != nil {
-			s.slotNotifier.pushToSubscribers(appendMigrations(nil, announced, current))
+			s.slotNotifier.pushToSubscribers(listMigrations(announced, current))
 			departures.recordChange(announced, current)
 		}
 		announced = cmp.Or(current, announced)
@@ -110,40 +108,48 @@ func (s *Server) followSlots(announced *topology) {
 	}
 }
 
-func (n *slotNotifier) pushToSubscribers(pushes []byte) {
+func (n *slotNotifier) pushToSubscribers(migrations []migration) {
+	var pushes [portKindCount][]byte
+	for port := range portKindCount {
+		for _, pushed := range migrations {
+			pushes[port] = pushed.appendPush(pushes[port], port)
+		}
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for subscriber := range n.subscribers {
-		subscriber.addPush(pushes)
+	for subscriber, port := range n.subscribers {
+		if len(pushes[port]) > 0 {
+			subscriber.addPush(pushes[port])
+		}
 	}
 }
 
-// appendIntroduction appends the move of the first slot of each node that has begun to serve, if that slot was this node's.
-func appendIntroduction(output []byte, previous, current *topology) []byte {
+// listIntroduction returns the move of the first slot of each node that has begun to serve, if that slot was this node's.
+func listIntroduction(previous, current *topology) []migration {
 	hasSlot := make([]bool, len(current.nodes))
-	return current.appendMigration(output, rand.Uint64(), current.self, func(slot int) bool {
+	return []migration{current.newMigration(rand.Uint64(), current.self, func(slot int) bool {
 		owner := current.owners[slot]
 		isFirst := !hasSlot[owner]
 		hasSlot[owner] = true
 		return isFirst && !previous.isServing(owner) && previous.owners[slot] == current.self
-	})
+	})}
 }
 
-// appendMigrations appends this node's pushes for the change from previous to current.
+// listMigrations returns this node's pushes for the change from previous to current.
 //
 // A node announces the slots that it loses, unless it has ceased to serve. Every node announces that, under one ID, of which a client
 // applies the first. It names all slots, because node-redis keeps a dead node to which it attributes even one.
-func appendMigrations(output []byte, previous, current *topology) []byte {
+func listMigrations(previous, current *topology) (migrations []migration) {
 	for index, before := range previous.nodes {
 		if node := current.nodes[index]; before.IsServing && !node.IsServing {
-			output = current.appendDeparture(output, index, 0)
+			migrations = append(migrations, current.newDeparture(index, 0))
 		} else if index == current.self {
-			output = current.appendMigration(output, rand.Uint64(), index, func(slot int) bool {
+			migrations = append(migrations, current.newMigration(rand.Uint64(), index, func(slot int) bool {
 				return previous.owners[slot] == index && current.owners[slot] != index
-			})
+			}))
 		}
 	}
-	return output
+	return migrations
 }
 
 // departureAges maps the index of each node that has recently ceased to serve to the number of isolation checks since then.
@@ -159,49 +165,61 @@ func (d departureAges) recordChange(previous, current *topology) {
 	}
 }
 
-// appendRepetitions increments each age, and appends the push of each departure that is due for a repetition.
+// listRepetitions increments each age, and returns the push of each departure that is due for a repetition.
 //
 // node-redis aborts a push that names a node to which it is still connecting, and ignores that ID afterwards. A client that has
 // applied the push no longer knows its source, and skips the repetitions.
-func (d departureAges) appendRepetitions(output []byte, announced *topology) []byte {
+func (d departureAges) listRepetitions(announced *topology) (migrations []migration) {
 	for index := range d {
 		d[index]++
 		if d[index] == firstRepetitionTick || d[index] == lastRepetitionTick {
-			output = announced.appendDeparture(output, index, d[index])
+			migrations = append(migrations, announced.newDeparture(index, d[index]))
 		}
 		if d[index] == lastRepetitionTick {
 			delete(d, index)
 		}
 	}
-	return output
+	return migrations
 }
 
-// appendDeparture appends the push of all slots from source, which has ceased to serve. All nodes compute the same ID for one age.
-func (t *topology) appendDeparture(output []byte, source, age int) []byte {
+// migration is the move of slots from the node source to their owners in a topology.
+type migration struct {
+	topology *topology
+	id       uint64
+	source   int
+	ranges   []slotRange
+}
+
+func (t *topology) newMigration(id uint64, source int, includes func(slot int) bool) migration {
+	return migration{topology: t, id: id, source: source, ranges: t.owners.listRanges(includes)}
+}
+
+// newDeparture returns the move of all slots from source, which has ceased to serve. All nodes compute the same ID for one age.
+func (t *topology) newDeparture(source, age int) migration {
 	identity := fmt.Sprint(source, t.nodes[source].LastChange)
 	if age > 0 {
 		identity = fmt.Sprint(identity, "/", age)
 	}
-	return t.appendMigration(output, xxh3.HashString(identity), source, includeAll)
+	return t.newMigration(xxh3.HashString(identity), source, includeAll)
 }
 
-// appendMigration appends the push of the slots that includes accepts from the node source to their owners, if there are any.
-func (t *topology) appendMigration(output []byte, id uint64, source int, includes func(slot int) bool) []byte {
-	rangesByOwner := make([][]string, len(t.nodes))
-	for _, slots := range t.owners.listRanges(includes) {
+// appendPush appends the push for a client that knows the nodes by their ports of the given kind, unless no slot moves.
+func (m migration) appendPush(output []byte, port portKind) []byte {
+	rangesByOwner := make([][]string, len(m.topology.nodes))
+	for _, slots := range m.ranges {
 		rangesByOwner[slots.owner] = append(rangesByOwner[slots.owner], fmt.Sprintf("%d-%d", slots.first, slots.last))
 	}
 	var moves []any
 	for owner, ranges := range rangesByOwner {
 		if len(ranges) > 0 {
-			moves = append(moves, []any{t.nodes[source].ClientAddress, t.nodes[owner].ClientAddress, strings.Join(ranges, ",")})
+			moves = append(moves, []any{m.topology.getAddress(m.source, port), m.topology.getAddress(owner, port), strings.Join(ranges, ",")})
 		}
 	}
 	if len(moves) == 0 {
 		return output
 	}
 	// JavaScript numbers have 53 bits.
-	return appendElements(append(output, ">3\r\n"...), []any{redcon.SimpleString("SMIGRATED"), int(id >> 12), moves}, 3)
+	return appendElements(append(output, ">3\r\n"...), []any{redcon.SimpleString("SMIGRATED"), int(m.id >> 12), moves}, 3)
 }
 
 // addPush queues push between two replies. A client that does not read its replies gets none.

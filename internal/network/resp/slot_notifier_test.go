@@ -14,7 +14,7 @@ func TestNodeRedisMisreadsTheIPv6HostOfAMigration(t *testing.T) {
 	t.Parallel()
 	parseSourceHost := func(address string) string {
 		nodes := []router.NodeState{{ClientAddress: address}, {ClientAddress: "other:5", IsServing: true}}
-		_, source, isFound := strings.Cut(string((&topology{nodes: nodes, owners: slotMap{1}}).appendMigration(nil, 0, 0, includeAll)), "$")
+		_, source, isFound := strings.Cut(string((&topology{nodes: nodes, owners: slotMap{1}}).newMigration(0, 0, includeAll).appendPush(nil, proxyPort)), "$")
 		require.True(t, isFound, "the push has no address")
 		host, _, _ := strings.Cut(strings.Fields(source)[1], ":")
 		return host

@@ -39,10 +39,10 @@ func TestRepetitionsOfADepartureEndAtTheLastTickOrTheReturn(t *testing.T) {
 	after := &topology{nodes: []router.NodeState{{IsServing: true}, {}}, owners: slotMap{0, 0}}
 	departures := departureAges{}
 	departures.recordChange(before, after)
-	ticksByPush := map[string]int{string(appendMigrations(nil, before, after)): 0}
+	ticksByPush := map[string]int{string(listMigrations(before, after)[0].appendPush(nil, proxyPort)): 0}
 	for tick := 1; tick <= 4*lastRepetitionTick; tick++ {
-		if push := departures.appendRepetitions(nil, after); len(push) > 0 {
-			ticksByPush[string(push)] = tick
+		if repetitions := departures.listRepetitions(after); len(repetitions) > 0 {
+			ticksByPush[string(repetitions[0].appendPush(nil, proxyPort))] = tick
 		}
 		departures.recordChange(after, after)
 	}
@@ -50,5 +50,5 @@ func TestRepetitionsOfADepartureEndAtTheLastTickOrTheReturn(t *testing.T) {
 
 	departures.recordChange(before, after)
 	departures.recordChange(after, before)
-	require.Empty(t, departures.appendRepetitions(nil, before))
+	require.Empty(t, departures.listRepetitions(before))
 }

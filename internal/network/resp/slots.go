@@ -12,7 +12,7 @@ import (
 // blocksPerNode is the number of nodes that can share the spread slots of one that is down.
 const blocksPerNode = 8
 
-// slotMap holds the index of the node that owns each slot. An owner is only the best choice: any node accepts any key.
+// slotMap holds the index of the node that owns each slot. An owner is only the best choice: any node can serve any key.
 type slotMap []int
 
 // slotRange is the slots from first to last, both included, and the index of their node.

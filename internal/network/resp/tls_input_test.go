@@ -29,7 +29,7 @@ func (f *fixture) sendBlockedTLSPipeline(t *testing.T, rest string) (client *raw
 	secured := socket.startTLS(credentialstest.Load(t, cluster, "n0").NewServerConfig(tls.NoClientCert))
 	go func() {
 		defer close(served)
-		newConnection(f.server, secured, socket, 1).serveCommands()
+		newConnection(f.server, secured, socket, 1, proxyPort).serveCommands()
 	}()
 	key := f.cluster.FindKey(0)
 	client.sendInput("SET %s old\nEXISTS %s\n%s%s", key, f.cluster.FindKey(1), strings.Repeat(fmt.Sprintf("GET %s\n", key), maxPendingGets+1), rest)

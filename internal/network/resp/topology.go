@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 )
@@ -31,19 +33,33 @@ type topology struct {
 	// self is the index of this node, or -1.
 	self   int
 	owners slotMap
+	// servers is that of router.Router.ListNodes, and isLive tells which nodes can own slots.
+	servers []int
+	isLive  []bool
+	keyMap  model.KeyMap
+	// definition has the cluster ports. It may be nil.
+	definition *model.Definition
+	// advertisedPort is the port that CLUSTER SLOTS and MOVED name: the cluster port once every serving node has one.
+	advertisedPort portKind
 	// isFailingOver means that the owner of a slot only substitutes for a primary that is about to be replaced.
 	isFailingOver, isIsolated bool
 }
 
 // readTopology returns nil if no node serves. If the routes outlast a failover, or this node is isolated, the fault is this
 // node's, and it must not claim the slots of all others.
-func (s *Server) readTopology(view connectivity) *topology {
+func (s *Server) readTopology(view connectivity) *topology { return s.updateTopology(nil, view) }
+
+// updateTopology is readTopology, which reuses the owners of previous if they cannot have changed. previous may be nil.
+func (s *Server) updateTopology(previous *topology, view connectivity) *topology {
 	nodes, servers := s.router.ListNodes()
-	t := &topology{nodes: nodes, isIsolated: s.router.IsIsolated()}
+	t := &topology{nodes: nodes, servers: servers, isIsolated: s.router.IsIsolated(), definition: s.definition.Load(), advertisedPort: clusterPort}
 	t.self = slices.IndexFunc(nodes, func(node router.NodeState) bool { return node.Name == s.nodeName })
 	reachesServer := slices.ContainsFunc(nodes, func(node router.NodeState) bool { return node.IsServing && !node.IsUnreachable })
 	isLive := make([]bool, len(nodes))
 	for index, node := range nodes {
+		if node.IsServing && t.definition.GetClusterClientPort(model.NodeID(index)) == 0 {
+			t.advertisedPort = proxyPort
+		}
 		switch {
 		case t.isIsolated:
 			isLive[index] = node.IsServing && node.Name != s.nodeName
@@ -58,10 +74,29 @@ func (s *Server) readTopology(view connectivity) *topology {
 	if !slices.Contains(isLive, true) {
 		return nil
 	}
-	keyMap, _ := s.router.GetKeyMap()
+	t.isLive = isLive
+	if t.keyMap, _ = s.router.GetKeyMap(); t.hasSameInputs(previous) {
+		t.owners, t.isFailingOver = previous.owners, previous.isFailingOver
+		return t
+	}
 	t.owners = spreadSlots(isLive)
-	t.isFailingOver = t.owners.assignToServers(keyMap, servers, isLive) && !t.isIsolated
+	t.isFailingOver = t.owners.assignToServers(t.keyMap, servers, isLive) && !t.isIsolated
 	return t
+}
+
+// hasSameInputs reports whether everything that decides the owners is as in other, which may be nil.
+func (t *topology) hasSameInputs(other *topology) bool {
+	return other != nil && t.self == other.self && t.keyMap == other.keyMap && t.isIsolated == other.isIsolated &&
+		slices.Equal(t.isLive, other.isLive) && slices.Equal(t.servers, other.servers)
+}
+
+// getAddress returns the address of a port of node. That of the proxy port stands in for a cluster port that node lacks.
+func (t *topology) getAddress(node int, port portKind) string {
+	listed := config.Node{ClientAddress: t.nodes[node].ClientAddress, ClusterClientPort: t.definition.GetClusterClientPort(model.NodeID(node))}
+	if port == proxyPort || listed.ClusterClientPort == 0 {
+		return listed.ClientAddress
+	}
+	return listed.GetClusterClientAddress()
 }
 
 // waitForTopology is readTopology after a wait for the first routes and for the end of a failover.
@@ -74,21 +109,6 @@ func (s *Server) waitForTopology(view connectivity) *topology {
 			return t
 		}
 	}
-}
-
-// hasMove reports whether slot has another owner in next, or one that has ceased to serve in between.
-func (t *topology) hasMove(next *topology, slot int) bool {
-	owner := t.owners[slot]
-	return owner != next.owners[slot] || t.nodes[owner].ChangeCount != next.nodes[owner].ChangeCount
-}
-
-func (t *topology) hasAnyMove(next *topology) bool {
-	for slot := range t.owners {
-		if t.hasMove(next, slot) {
-			return true
-		}
-	}
-	return t.isIsolated != next.isIsolated
 }
 
 func (t *topology) isServing(node int) bool { return node < len(t.nodes) && t.nodes[node].IsServing }

@@ -174,6 +174,11 @@ func (c *connection) planExec(command *command) (reply []byte, err error) {
 		return nil, err
 	} else if len(part.keys) == 0 {
 		return c.executeLocally(redcon.AppendArray(nil, len(open.Commands)), open.Commands...), nil
+	} else if open.Watches == nil { // The resend of a transaction would lack its watches.
+		// Only EXEC is redirected: go-redis would resend the queued commands that got MOVED without the others.
+		if err := c.checkSlot(part.keys[0], command.arrivalTime); err != nil {
+			return nil, err
+		}
 	}
 	command.firstOperation.part, command.heldBytes = part, command.heldBytes+heldBytes
 	command.returnsValues = slices.ContainsFunc(open.specs, func(spec *commandSpec) bool { return spec.shared.ReturnsValues() })
@@ -190,8 +195,8 @@ func (c *connection) executeLocally(reply []byte, commands ...[][]byte) []byte {
 func handleWatch(c *connection, keys [][]byte) ([]byte, error) {
 	if err := c.checkKeys(slices.All(keys), false); err != nil {
 		return nil, err
-	} else if c.mayBypassWatch() {
-		return nil, errUnpinnedWatch
+	} else if err := c.checkWatchPinning(); err != nil {
+		return nil, err
 	} else if !c.execDeadline.IsZero() { // The connection may close before the EXEC of a new transaction.
 		return nil, newRefusal(errPaused)
 	}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -46,6 +47,8 @@ type ScanOptions struct {
 	Limits *credentials.Limits
 	// Type, unless it is model.TypeNone, hides the keys of other types.
 	Type model.ValueType
+	// End, unless it is 0, is the partition before which Scan stops.
+	End model.PartitionID
 	// Timeout is the Request.Timeout of each page.
 	Timeout time.Duration
 }
@@ -57,7 +60,7 @@ func (r *Router) Scan(ctx context.Context, cursor Cursor, options ScanOptions) (
 	result := ScanResult{Next: cursor}
 	// The width doubles while partitions hold too few keys, and the limits of one round add up to count.
 	for width := 1; result.Next.Partition-cursor.Partition < maxScanPartitions; width = min(2*width, maxScanWidth) {
-		width = min(width, r.cluster.Partitions-int(result.Next.Partition))
+		width = min(width, cmp.Or(int(options.End), r.cluster.Partitions)-int(result.Next.Partition))
 		if width <= 0 {
 			break
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"os"
 	"strconv"
@@ -27,8 +28,9 @@ func newInitCommand() *cobra.Command {
 		Short: "Write the cluster file and the credentials of a new cluster",
 		Long: `Write the cluster file of a new cluster, and its credentials in a directory beside it. It never overwrites a file.
 
-Each process uses two ports: PORT for cluster traffic, and the next one for operator commands (metadata
-members) or RESP (nodes). Write HOST:PORT:PORT2 to choose the second port.
+Each process uses PORT for cluster traffic, and the next one for operator commands (metadata
+members) or RESP (nodes). Write HOST:PORT:PORT2 to choose the second port. A node serves Redis cluster clients
+on a third one: the first unused port after PORT2, or PORT3 of HOST:PORT:PORT2:PORT3.
 
 With --nodes, the file lists that many nodes on consecutive loopback ports, as a template to edit.`,
 		Example: `  salvor init --partitions 256 \
@@ -107,6 +109,9 @@ func addGeneratedProcesses(cluster *config.Cluster, metaCount, nodeCount, rackCo
 	if err := config.CheckCounts(metaCount, nodeCount, rackCount); err != nil {
 		return err
 	}
+	if lastPort := basePort + config.PortsPerMeta*metaCount + config.PortsPerNode*nodeCount - 1; lastPort > math.MaxUint16 {
+		return fmt.Errorf("--base-port: the last port would be %d, expected at most %d", lastPort, math.MaxUint16)
+	}
 	cluster.AddLoopbackProcesses(metaCount, nodeCount, rackCount, func(index int) int { return basePort + index })
 	return nil
 }
@@ -126,11 +131,51 @@ func addListedProcesses(cluster *config.Cluster, metas, nodes []string) error {
 	for _, text := range nodes {
 		name, location, _ := strings.Cut(text, "=")
 		rack, addresses, _ := strings.Cut(location, "=")
+		addresses, clusterClientPort := cutThirdPort(addresses)
 		address, clientAddress, ok := parseAddressPair(addresses)
 		if !ok {
-			return fmt.Errorf("--node: expected NAME=RACK=HOST:PORT or NAME=RACK=HOST:PORT:RESP_PORT, found %q", text)
+			return fmt.Errorf("--node: expected NAME=RACK=HOST:PORT[:RESP_PORT[:CLUSTER_CLIENT_PORT]], found %q", text)
 		}
-		cluster.Nodes = append(cluster.Nodes, config.Node{Name: name, Rack: rack, Address: address, ClientAddress: clientAddress})
+		cluster.Nodes = append(cluster.Nodes, config.Node{
+			Name: name, Rack: rack, Address: address, ClientAddress: clientAddress, ClusterClientPort: clusterClientPort,
+		})
+	}
+	return assignClusterClientPorts(cluster)
+}
+
+// cutThirdPort splits HOST:PORT:PORT2:PORT3 before PORT3. It returns any other text whole, with the port 0.
+func cutThirdPort(text string) (rest string, port uint16) {
+	index := max(strings.LastIndexByte(text, ':'), 0)
+	parsed, err := strconv.ParseUint(text[min(index+1, len(text)):], 10, 16)
+	if strings.Count(text[strings.LastIndexByte(text, ']')+1:], ":") != 3 || err != nil || parsed == 0 {
+		return text, 0
+	}
+	return text[:index], uint16(parsed)
+}
+
+// assignClusterClientPorts gives each node without such a port the first unused one after that of its ClientAddress.
+func assignClusterClientPorts(cluster *config.Cluster) error {
+	isUsed := make(map[string]bool)
+	for _, address := range cluster.ListAddresses() {
+		isUsed[address] = true
+	}
+	for index := range cluster.Nodes {
+		node := &cluster.Nodes[index]
+		if node.ClusterClientPort != 0 {
+			continue
+		}
+		_, portText, _ := net.SplitHostPort(node.ClientAddress)
+		port, err := strconv.ParseUint(portText, 10, 16)
+		if err != nil {
+			continue // Validate reports the address.
+		}
+		for node.ClusterClientPort = uint16(port) + 1; isUsed[node.GetClusterClientAddress()]; {
+			node.ClusterClientPort++
+		}
+		if node.ClusterClientPort == 0 {
+			return fmt.Errorf("--node %s: no port after %d is unused; write HOST:PORT:RESP_PORT:CLUSTER_CLIENT_PORT", node.Name, port)
+		}
+		isUsed[node.GetClusterClientAddress()] = true
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"path/filepath"
@@ -45,12 +46,14 @@ func newNodeCommand() *cobra.Command {
 		directory := cmp.Or(*sharedMemoryDirectory, filepath.Join(config.GetSharedMemoryDirectory(cluster.ID), node.Name))
 		return flags.runProcess(command, cluster, credentials.RoleNode, node.Address, node.ClientAddress,
 			func(ctx context.Context, process server.Process, clientListener net.Listener) error {
-				return server.RunNode(ctx, server.NodeOptions{
-					Process:               process,
-					ClientListener:        clientListener,
-					SharedMemoryDirectory: directory,
-					TrustFsync:            *trustFsync,
-				})
+				options := server.NodeOptions{Process: process, ClientListener: clientListener, SharedMemoryDirectory: directory, TrustFsync: *trustFsync}
+				if address := node.GetClusterClientAddress(); address != "" {
+					if options.ClusterClientListener, err = openListener(address, flags.listenHost, process.Credential != nil); err != nil {
+						return fmt.Errorf("cluster_client_port: %w", err)
+					}
+					defer options.ClusterClientListener.Close()
+				}
+				return server.RunNode(ctx, options)
 			})
 	}
 	return command

@@ -32,6 +32,13 @@ func newStatusCommand() *cobra.Command {
 	return command
 }
 
+func formatRESPAddress(node api.NodeStatus) string {
+	if node.ClientAddress == "" || node.ClusterClientPort == 0 {
+		return node.ClientAddress
+	}
+	return fmt.Sprintf("%s and cluster port %d", node.ClientAddress, node.ClusterClientPort)
+}
+
 func printNodes(output io.Writer, status *api.Status) {
 	fmt.Fprintln(output, "\nNodes:")
 	printTable(output, "NAME\tRACK\tALIVE\tTABLES\tFREE\tRESP", status.Nodes, func(node api.NodeStatus) string {
@@ -40,7 +47,7 @@ func printNodes(output io.Writer, status *api.Status) {
 			freeSpace = "unknown"
 		}
 		return fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%s",
-			node.Name, node.Rack, formatBool(node.Alive), formatBytes(node.TableBytes), freeSpace, node.ClientAddress)
+			node.Name, node.Rack, formatBool(node.Alive), formatBytes(node.TableBytes), freeSpace, formatRESPAddress(node))
 	})
 }
 
@@ -113,7 +120,7 @@ func printClusterSummary(output io.Writer, status *api.Status) {
 	if len(status.Nodes) <= maxListedNames {
 		for _, node := range status.Nodes {
 			if node.ClientAddress != "" {
-				fmt.Fprintf(table, "RESP on %s\t%s (rack %s)\n", node.Name, node.ClientAddress, node.Rack)
+				fmt.Fprintf(table, "RESP on %s\t%s (rack %s)\n", node.Name, formatRESPAddress(node), node.Rack)
 			}
 		}
 	}

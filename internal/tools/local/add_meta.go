@@ -32,7 +32,7 @@ func (c *Cluster) saveMeta(member config.Meta) error {
 		return err
 	}
 	defer registry.Close()
-	ports, err := registry.allocatePorts(config.PortsPerProcess)
+	ports, err := registry.allocatePorts(config.PortsPerMeta)
 	if err != nil {
 		return err
 	}

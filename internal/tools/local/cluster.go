@@ -116,7 +116,7 @@ func (c *Cluster) createFiles(options Options, registry *portRegistry) error {
 		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
 	options = options.applyDefaults()
-	ports, err := registry.allocatePorts(config.PortsPerProcess * (options.Metas + options.Nodes))
+	ports, err := registry.allocatePorts(config.PortsPerMeta*options.Metas + config.PortsPerNode*options.Nodes)
 	if err != nil {
 		return err
 	}

@@ -50,17 +50,7 @@ func (r *portRegistry) addCluster(cluster *config.Cluster, clusterFile string) e
 	if err := os.Symlink(clusterFile, link); err != nil {
 		return err
 	}
-	return os.WriteFile(link+addressListSuffix, []byte(strings.Join(listAddresses(cluster), "\n")), 0o600)
-}
-
-func listAddresses(cluster *config.Cluster) (addresses []string) {
-	for _, meta := range cluster.Metas {
-		addresses = append(addresses, meta.Address, meta.AdminAddress)
-	}
-	for _, node := range cluster.Nodes {
-		addresses = append(addresses, node.Address, node.ClientAddress)
-	}
-	return addresses
+	return os.WriteFile(link+addressListSuffix, []byte(strings.Join(cluster.ListAddresses(), "\n")), 0o600)
 }
 
 // collectReservedAddresses returns the addresses of all registered clusters. It removes the registration and
@@ -90,7 +80,7 @@ func (r *portRegistry) collectReservedAddresses() (map[string]bool, error) {
 		}
 		addresses := strings.Fields(string(addressList))
 		if loadErr == nil {
-			addresses = append(addresses, listAddresses(cluster)...)
+			addresses = append(addresses, cluster.ListAddresses()...)
 		}
 		for _, address := range addresses {
 			reserved[address] = true

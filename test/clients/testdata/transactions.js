@@ -20,10 +20,12 @@ if (library === "ioredis") {
     addResult(await client.multi().call(...once).rpush(events, "sorted").hset(key, "status", "sorted").exec());
   }
   // The cluster client could send EXEC to another node than WATCH.
-  for (const redisOptions of mode === "cluster" ? [{}, { protocol: 2 }, { disableClientInfo: true }, { protocol: 2, disableClientInfo: true }] : []) {
+  const unnamed = { protocol: 2, disableClientInfo: true };
+  const variants = [{}, { protocol: 2 }, { disableClientInfo: true }, unnamed, { ...unnamed, enableReadyCheck: false }];
+  for (const redisOptions of mode === "cluster" ? variants : []) {
     await assert.rejects(new Cluster([address], { redisOptions }).watch(key), /^ReplyError: ERR WATCH is refused/);
   }
-  const watcher = mode === "cluster" ? new Redis({ ...address, protocol: 2, connectionName: "parcels-standalone" }) : client;
+  const watcher = mode === "cluster" ? new Redis({ ...address, protocol: 2 }) : client;
   for (const hasConflict of [true, false]) {
     await watcher.watch(key);
     if (hasConflict) await client.hset(key, "status", "held");
@@ -37,9 +39,10 @@ if (library === "ioredis") {
     results.push(await transaction.rPush(events, "sorted").hSet(key, "status", "sorted").exec());
   }
   // The cluster client has no WATCH, and could move the EXEC of a node's client to another node.
-  const unnamed = mode === "cluster" ? await client.nodeClient(client.masters[0]) : client;
-  await assert.rejects(unnamed.watch(key), /^Error: ERR WATCH is refused/);
-  const watcher = await createClient({ socket: address, name: "parcels-standalone" }).connect();
+  if (mode === "cluster") {
+    await assert.rejects((await client.nodeClient(client.masters[0])).watch(key), /^Error: ERR WATCH is refused/);
+  }
+  const watcher = await createClient({ socket: address }).connect();
   for (const hasConflict of [true, false]) {
     await watcher.watch(key);
     if (hasConflict) await client.hSet(key, "status", "held");

@@ -94,30 +94,36 @@
   replacement: 'int64(privateBytes / 2)'
   package: network/resp
   test: TestIncident78StalledPipelinesLeaveMemoryForALargeWrite
-- name: standalone_client_is_never_redirected
-  file: network/resp/slot_tracker.go
-  text: ' && !slices.Contains(t.seenSlots, slot)'
+- name: proxy_port_never_redirects
+  file: network/resp/redirection.go
+  text: 'c.port != clusterPort || c.transaction.Watches != nil'
+  replacement: 'c.transaction.Watches != nil'
+  package: network/resp
+  test: TestOnlyTheClusterPortRedirects
+- name: watched_transaction_is_not_redirected
+  file: network/resp/transaction.go
+  text: '} else if open.Watches == nil {'
+  replacement: '} else {'
+  package: network/resp
+  test: TestTransactionWithAWatchIsNotRedirected
+- name: moved_slot_is_forwarded_at_first
+  file: network/resp/redirection.go
+  text: 'now < t.movedAt[slot]+redirectionDelay || '
   replacement: ''
   package: network/resp
-  test: TestOnlyAClientThatRoutesBySlotsIsRedirected
-- name: redirection_needs_a_moved_slot
-  file: network/resp/slot_tracker.go
-  text: ' && moves.movedAt[slot] >= t.start'
-  replacement: ''
+  test: TestMovedSlotIsForwardedUntilTheRedirectionDelay
+- name: scan_lists_a_lost_slot
+  file: network/resp/scan_scope.go
+  text: 'startTime - scanStartSpread'
+  replacement: 'distantFuture'
   package: network/resp
-  test: TestConsecutiveKeysProveNoClusterClient
-- name: slot_move_does_not_disconnect_redis_py
-  file: network/resp/slot_refresh.go
-  text: ' && c.slots.tracker.moves.isIsolated'
-  replacement: ''
+  test: TestScanListsASlotThatHasLeftTheNode
+- name: scan_lists_a_partition_without_a_server
+  file: network/resp/scan_scope.go
+  text: 'return s.table.servers[partition] < 0 ||'
+  replacement: 'return false ||'
   package: network/resp
-  test: TestSlotMoveClosesNoConnectionOfRedisPy
-- name: pipeline_that_has_written_is_not_resent
-  file: network/resp/slot_refresh.go
-  text: 'state.hasPipelined && command.arrivalTime < state.writeGapEndsAt'
-  replacement: 'false'
-  package: network/resp
-  test: TestPipelineThatHasWrittenKeepsItsConnection
+  test: TestScanOfEveryNodeIncludesAPartitionWithoutAServer
 - name: pending_calls_follow_the_stored_key_hash
   file: network/router/key_map.go
   text: 'call.hasKey() && !call.attempts.MayHaveEffect()'
@@ -125,14 +131,8 @@
   package: network/router
   test: TestCallsFromBeforeTheFirstRoutesFollowTheStoredKeyHash
 - name: no_command_overtakes_a_redirected_one
-  file: network/resp/slot_refresh.go
-  text: 'return errRedirectedKey'
+  file: network/resp/redirection.go
+  text: 'return errRedirectedSlot'
   replacement: 'return nil'
   package: network/resp
-  test: TestNoCommandOnARedirectedKeyRunsOnTheOldConnection
-- name: pipeline_is_not_redirected
-  file: network/resp/slot_refresh.go
-  text: '!command.arrivedWithPrevious && c.parser.reader.Buffered() == 0'
-  replacement: 'true'
-  package: network/resp
-  test: TestRedirectionKeepsTheOrderOfWrites
+  test: TestNoCommandOvertakesARedirectedOne

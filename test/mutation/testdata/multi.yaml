@@ -35,9 +35,9 @@
   package: network/resp
   test: TestKeysOfOnePartitionShareARequest
 - name: watch_needs_a_client_that_keeps_its_connection
-  file: network/resp/transaction.go
-  text: 'c.mayBypassWatch()'
-  replacement: 'false'
+  file: network/resp/watch_pinning.go
+  text: '!c.mayBypassWatch()'
+  replacement: 'true'
   package: network/resp
   test: TestWatchIsRefusedIfItsClientMaySendExecElsewhere
 - name: keys_are_grouped_only_with_a_definition

@@ -1,0 +1,55 @@
+# Two RESP ports
+
+**Problem.** One port served standalone and cluster clients. They need opposite answers to a key of another node's slot, to `SCAN` and to `WATCH`, and several libraries send
+the same bytes in both modes. So a node guessed, from the handshake and from 40 bits of evidence in the keys ([slots-lead-to-primaries](slots-lead-to-primaries.md)).
+Each patch of that guess bred another row: a standalone ioredis got `MOVED` (241), redis-py never learned of a move (270), ioredis lost nodes (382, 730),
+a scan returned each key once for each node ([3604](row-3604-cluster-scan-repeats-keys.md)), and a `WATCH` was bypassed ([5501](row-5501-exec-bypasses-watch.md)).
+
+**Invariant.** The port alone decides whether a command is redirected, and which keys a scan covers. Forwarding is always correct, so the cluster port forwards wherever a redirection could fail.
+
+The options below lost by reading the sources of the libraries and of Salvor. None of them was built.
+
+## How the nodes learn each other's ports
+
+| Option | Result |
+| --- | --- |
+| The cluster file | During a rolling restart it names ports on which nothing listens, and it lacks the nodes that joined later |
+| A field of `wire.NodeAddress` | That was the first plan. But the routes carry that structure to Go clients, and those of e2314da2 refuse an unknown field. A change after the finalization would also raise `NodeRecord.Index`, on which the expulsion of a run depends |
+| A whole second address | A clone would have to withhold it, and the certificates would need its host |
+| **A port in the definition**, which the node reports in its heartbeat | A node has it before it accepts a client, also without a quorum. A port that was added during the upgrade takes effect at the finalization, without another restart |
+
+The cost is one change of the definition for each node that gains a port. A bootstrap stores them all at once.
+
+## When `MOVED` is safe
+
+The first use of `MOVED` [reordered pipelines](moved-reorders-pipeline.md), so the cluster specification alone is not enough.
+
+| Hazard | Rule |
+| --- | --- |
+| Two nodes whose routes differ redirect to each other, and go-redis gives up after three redirections | Every node forwards for 6 s after a slot's move |
+| A pipeline of ioredis with several slots, or of node-redis, returns `MOVED` to the application | The 6 s exceed the documented refresh interval of the first, and the push reaches the second |
+| A first write is redirected, the slot moves again, and the second write runs before the resend | For 20 s the connection gives that slot the same `MOVED` or an error |
+| go-redis resends only those queued commands of a transaction that got `MOVED` | Only `EXEC` is redirected |
+| The resend of a transaction lacks its `WATCH` | Nothing is redirected from `WATCH` to `EXEC` |
+
+No rule without a time exists for the third: a node cannot see the end of a pipeline. Repeating `MOVED` for good makes redis-py and node-redis loop on a pooled connection once the slot has returned.
+Repeating it for a time only moves the boundary, since the last repetition is a redirection too. An error is not resent, so it needs no protection of its own.
+
+## `SCAN`
+
+A scan of exactly the node's slots misses a slot that moves from a node that has yet to reach it to one that has passed it. Here every failover and handoff moves slots, and a missed key is worse
+than a repeated one. So the cursor remembers when its scan began, and a node lists each slot that it has owned since a minute before. A substitute for a missing server keeps no such history,
+or every key would repeat for a minute after a bootstrap. Every node lists a partition without a server instead.
+
+## `WATCH`
+
+The port tells a cluster client, but not whether its library keeps the connection until `EXEC`. ioredis and node-redis do not, and `MOVED` cannot help: the new owner gets the bytes of an unconditional
+transaction. So the cluster port still refuses them by their handshake, and the proxy port accepts everyone. To close 5501, the rule now refuses every unnamed client with a lower-case command.
+That also refuses go-redis without a name and without notifications, which gets an error with the remedy.
+
+## What remains
+
+- Without the ports, a cluster client's `SCAN` still repeats each key for each node, and no library is told of a move.
+- An unnamed ioredis without a password and a ready check passes for `valkey-cli` if its first command is `call("WATCH")`, in upper case.
+- [3013](row-3013-refused-watch-fails-next-transaction.md) does not depend on the port. It is about whether a client has read a refusal.
+- The names of libraries still select the [form of an error](row-102-go-redis-pipeline-resend.md), and withhold pushes from redis-py.
