@@ -5,6 +5,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/platform/experiment"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -60,7 +61,7 @@ func (n *Node) flushCommitReport() {
 	for _, r := range state.queue {
 		if r.QueueFlags &^= queuedForCommitReport; r.GetRole() == model.RolePrimary {
 			report.Progress = append(report.Progress, r.GetProgress())
-			if isQuiet {
+			if isQuiet || experiment.PublishesEarly {
 				r.PublishCommitted()
 			}
 		}
