@@ -5,7 +5,6 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
-	"github.com/pinecrest-freight/salvor/internal/platform/experiment"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -61,7 +60,7 @@ func (n *Node) flushCommitReport() {
 	for _, r := range state.queue {
 		if r.QueueFlags &^= queuedForCommitReport; r.GetRole() == model.RolePrimary {
 			report.Progress = append(report.Progress, r.GetProgress())
-			if isQuiet || experiment.PublishesEarly {
+			if isQuiet {
 				r.PublishCommitted()
 			}
 		}

@@ -2,12 +2,10 @@ package server
 
 import (
 	"net"
-	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
-	"github.com/pinecrest-freight/salvor/internal/platform/experiment"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -50,7 +48,7 @@ func (s *nodeServer) SendLive(to model.NodeID, message wire.Message) {
 	if target == nil {
 		return
 	}
-	if !experiment.IsOneWay && s.definition.HasVersion(model.DuplexLinkVersion) {
+	if s.definition.HasVersion(model.DuplexLinkVersion) {
 		target.live.EnableDuplex()
 	}
 	target.live.Send(message)
@@ -125,9 +123,7 @@ func (s *nodeServer) newPeerHandler(peerName string) func(wire.Message) {
 		if !isKnown { // The definition that names the peer may arrive after its connection.
 			from, isKnown = s.definition.FindNode(peerName)
 		}
-		if isKnown && experiment.LinkMicroseconds > 0 {
-			s.RunAfter(time.Duration(experiment.LinkMicroseconds)*time.Microsecond, func() { s.node.HandlePeerMessage(from, message) })
-		} else if isKnown && s.phase == loopServing {
+		if isKnown && s.phase == loopServing {
 			s.node.HandlePeerMessage(from, message)
 		}
 	}

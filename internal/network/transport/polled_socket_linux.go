@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/pinecrest-freight/salvor/internal/platform/experiment"
 	"github.com/pinecrest-freight/salvor/internal/platform/poller"
 )
 
@@ -142,7 +141,7 @@ func (s *polledSocket) Write(data []byte) (int, error) {
 
 // receiveInput reads once into the loop's buffer. The result may be used after delay.
 func (s *polledSocket) receiveInput() (input []byte, delay time.Duration, err error) {
-	if s.readCount++; s.readCount%delayedAckInterval == 0 && s.class == poller.Priority && !experiment.AcksQuickly {
+	if s.readCount++; s.readCount%delayedAckInterval == 0 && s.class == poller.Priority {
 		s.delayAcknowledgements()
 	}
 	input = s.loop.inputBuffer

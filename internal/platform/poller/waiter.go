@@ -76,12 +76,9 @@ func (w *waiter) countPoll(now time.Duration) {
 	}
 }
 
-// mayBlockThread reports whether the loop waits in the kernel, with its processor.
-func (w *waiter) mayBlockThread() bool { return w.isBusy && w.hasProcessors }
-
 // waitForEvents returns the events of set in a prefix of buffer, which may be empty.
 func (w *waiter) waitForEvents(set int, buffer []unix.EpollEvent) []unix.EpollEvent {
-	if w.mayBlockThread() {
+	if w.isBusy && w.hasProcessors {
 		return collectEvents(set, buffer, blockingTimeoutMilliseconds)
 	}
 	if !w.hasProcessors {

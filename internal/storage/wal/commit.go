@@ -2,8 +2,6 @@ package wal
 
 import (
 	"fmt"
-	"github.com/pinecrest-freight/salvor/internal/platform/experiment"
-	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"math"
 )
 
@@ -17,8 +15,8 @@ type commitState struct {
 	// failed is a step that a lack of space or memory interrupted. Its segment is nil if there is none.
 	failed commitStep
 	// unopened is a used spare that could not be opened, or nil.
-	unopened           *logFile
-	writer, copyWriter sectorWriter
+	unopened *logFile
+	writer   sectorWriter
 }
 
 // commitStep is the I/O of one call of Sync.
@@ -134,15 +132,6 @@ func (l *Log) writeStep(step commitStep) error {
 
 func (l *Log) writeStepSectors(step commitStep) error {
 	file, header := step.segment.file, sectorHeader{step.segment.name.number, step.frame.dataStart, step.prepared, step.frame}
-	if experiment.UsesAIO {
-		frame := l.writer.encodeSectors(header, step.records.table, step.records.payloads)
-		header.index, l.copyWriter.id = step.frame.copyStart, l.writer.id
-		buffers := [2][]byte{frame, l.copyWriter.encodeSectors(header, step.records.table, nil)}
-		if err := vfs.WritePair(file, buffers, [2]int64{convertToBytes(step.frame.dataStart), convertToBytes(header.index)}); err != nil {
-			return err
-		}
-		return file.Sync()
-	}
 	if err := l.writer.writeSectors(file, header, step.records.table, step.records.payloads); err != nil {
 		return err
 	}
