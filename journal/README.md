@@ -22,6 +22,7 @@ The files that this index omits record bugs. Those named `row-NNN-*` carry the n
 - [mark-holder-choice](mark-holder-choice.md): the fewest holders that survive the loss of half of the racks.
 - [holder-pings](holder-pings.md): mark holders end the reads of a run that the leader cannot reach.
 - [recovery-by-marked-decree](recovery-by-marked-decree.md): a loss report that marks prove empty needs no approval.
+- [log-witnesses](log-witnesses.md): the modelled successor of remote marks, the restore without members, and service without a quorum. Not built.
 - [direct-opening](direct-opening.md): one record seals and opens a partition whose copies are complete.
 - [mass-recovery](mass-recovery.md), [outage-timeline](outage-timeline.md), [outage-with-marks](outage-with-marks.md): where the time goes when hundreds of nodes return.
 - [leader-load-of-many-nodes](leader-load-of-many-nodes.md): work of the metadata leader that grew with the square of the nodes.

@@ -3,6 +3,7 @@ package spec
 
 import (
 	"embed"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -27,7 +28,14 @@ var (
 
 	boundRow    = regexp.MustCompile("(?m)^\\| `([a-z_]+)` \\| `([a-z]+\\.pml)` \\| `([A-Z0-9_= ]+)` \\|")
 	mutationRow = regexp.MustCompile("(?m)^\\| `([A-Z_]+)` \\|[^|]+\\| `([a-z_]+)` \\| `([a-z0-9_]+)` \\|$")
+	goalRow     = regexp.MustCompile("(?m)^\\| `([A-Z_]+)` \\|[^|]+\\| `([a-z_]+)` \\|$")
+	largeRow    = regexp.MustCompile("(?m)^\\| `([a-z]+\\.pml)` \\| `([A-Z0-9_= ]+)` \\|")
 	guardUse    = regexp.MustCompile(`has_guard\(([A-Z_]+)\)`)
+	goalUse     = regexp.MustCompile(`reach_goal\(([A-Z_]+),`)
+
+	// The large bounds combine faults that the small ones separate. They are off because they take minutes and gigabytes.
+	// Check them after a change of their models (journal/log-witnesses.md).
+	checksLargeBounds = flag.Bool("large", false, "check the large bounds of README.md, one at a time")
 
 	verifierSlots = make(chan struct{}, maxVerifierCount)
 )
@@ -36,12 +44,19 @@ var (
 type bound struct {
 	model   string
 	defines []string
+	isLarge bool
+}
+
+// addDefine returns b with the further macro definition define.
+func (b bound) addDefine(define string) bound {
+	b.defines = append([]string{define}, b.defines...)
+	return b
 }
 
 func listBounds(t *testing.T) map[string]bound {
 	bounds := make(map[string]bound)
 	for _, row := range boundRow.FindAllStringSubmatch(readme, -1) {
-		bounds[row[1]] = bound{row[2], strings.Fields(row[3])}
+		bounds[row[1]] = bound{model: row[2], defines: strings.Fields(row[3])}
 	}
 	require.NotEmpty(t, bounds, "README.md has no table of bounds")
 	return bounds
@@ -75,9 +90,20 @@ func runVerifier(t *testing.T, checked bound, optimization string, verifierFlags
 		spinArguments = append(spinArguments, "-D"+define)
 	}
 	runCommand("spin", append(spinArguments, "-a", checked.model)...)
-	runCommand("gcc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=500", "-o", "pan", "pan.c")
+	memoryLimit, hashTableSize := "-DMEMLIM=500", "-w21"
+	if checked.isLarge {
+		memoryLimit, hashTableSize = "-DMEMLIM=3000", "-w25"
+	}
+	runCommand("gcc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", memoryLimit, "-o", "pan", "pan.c")
 	// -b makes a search that exceeds the depth limit an error.
-	return runCommand("./pan", append(verifierFlags, "-b", "-n", "-w21")...)
+	return runCommand("./pan", append(verifierFlags, "-b", "-n", hashTableSize)...)
+}
+
+func requireExhaustivePass(t *testing.T, checked bound) {
+	output := runVerifier(t, checked, "-O1")
+	require.Contains(t, output, "errors: 0")
+	require.NotContains(t, output, "Search not completed")
+	t.Log(regexp.MustCompile(`\d+ states, stored`).FindString(output))
 }
 
 func TestPropertiesHoldWithinBounds(t *testing.T) {
@@ -86,10 +112,21 @@ func TestPropertiesHoldWithinBounds(t *testing.T) {
 	for name, checked := range listBounds(t) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			output := runVerifier(t, checked, "-O1")
-			require.Contains(t, output, "errors: 0")
-			require.NotContains(t, output, "Search not completed")
-			t.Log(regexp.MustCompile(`\d+ states, stored`).FindString(output))
+			requireExhaustivePass(t, checked)
+		})
+	}
+}
+
+func TestPropertiesHoldWithinLargeBounds(t *testing.T) {
+	if !*checksLargeBounds {
+		t.Skip("the large bounds need the flag -large")
+	}
+	requireTools(t)
+	rows := largeRow.FindAllStringSubmatch(readme, -1)
+	require.NotEmpty(t, rows, "README.md has no table of large bounds")
+	for _, row := range rows {
+		t.Run(row[1]+" "+row[2], func(t *testing.T) {
+			requireExhaustivePass(t, bound{model: row[1], defines: strings.Fields(row[2]), isLarge: true})
 		})
 	}
 }
@@ -103,7 +140,7 @@ func TestRemovedGuardViolatesProperty(t *testing.T) {
 		t.Run(guard, func(t *testing.T) {
 			t.Parallel()
 			require.Contains(t, bounds, boundName)
-			mutant := bound{bounds[boundName].model, append([]string{"REMOVED_GUARD=" + guard}, bounds[boundName].defines...)}
+			mutant := bounds[boundName].addDefine("REMOVED_GUARD=" + guard)
 			if property == progressProperty {
 				require.Contains(t, runVerifier(t, mutant, "-O0"), "pan:1: invalid end state")
 			} else {
@@ -114,20 +151,40 @@ func TestRemovedGuardViolatesProperty(t *testing.T) {
 	}
 }
 
-func TestEveryGuardHasMutation(t *testing.T) {
-	listedGuards, usedGuards := make(map[string]bool), make(map[string]bool)
-	for _, row := range mutationRow.FindAllStringSubmatch(readme, -1) {
-		listedGuards[row[1]] = true
+func TestGoalsAreReachable(t *testing.T) {
+	requireTools(t)
+	t.Parallel()
+	bounds := listBounds(t)
+	for _, row := range goalRow.FindAllStringSubmatch(readme, -1) {
+		goal, boundName := row[1], row[2]
+		t.Run(goal, func(t *testing.T) {
+			t.Parallel()
+			require.Contains(t, bounds, boundName)
+			output := runVerifier(t, bounds[boundName].addDefine("SOUGHT_GOAL="+goal), "-O0")
+			require.Contains(t, output, "pan:1: assertion violated goal_unreached (")
+		})
+	}
+}
+
+// requireRowForEachUse requires that the names in the rows of README.md that match row are those that match use in the models.
+func requireRowForEachUse(t *testing.T, row, use *regexp.Regexp) {
+	listedNames, usedNames := make(map[string]bool), make(map[string]bool)
+	for _, match := range row.FindAllStringSubmatch(readme, -1) {
+		listedNames[match[1]] = true
 	}
 	files, err := models.ReadDir(".")
 	require.NoError(t, err)
 	for _, file := range files {
 		source, err := models.ReadFile(file.Name())
 		require.NoError(t, err)
-		for _, use := range guardUse.FindAllSubmatch(source, -1) {
-			usedGuards[string(use[1])] = true
+		for _, match := range use.FindAllSubmatch(source, -1) {
+			usedNames[string(match[1])] = true
 		}
 	}
-	require.NotEmpty(t, usedGuards)
-	require.Equal(t, usedGuards, listedGuards)
+	require.NotEmpty(t, usedNames)
+	require.Equal(t, usedNames, listedNames)
 }
+
+func TestEveryGuardHasMutation(t *testing.T) { requireRowForEachUse(t, mutationRow, guardUse) }
+
+func TestEveryGoalHasRow(t *testing.T) { requireRowForEachUse(t, goalRow, goalUse) }
