@@ -15,6 +15,7 @@ import (
 	"github.com/pinecrest-freight/salvor/client"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -25,13 +26,17 @@ func saveClusterFile(t testing.TB, cluster *routertest.Cluster) string {
 }
 
 func openClient(t testing.TB, cluster *routertest.Cluster) *client.Client {
-	store, err := client.Open(t.Context(), saveClusterFile(t, cluster), client.WithTimeout(routertest.Timeout))
+	store, err := client.Open(t.Context(), saveClusterFile(t, cluster))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	return store
 }
 
 func TestOperationsRoundTrip(t *testing.T) {
+	sockettest.Run(t, testOperationsRoundTrip)
+}
+
+func testOperationsRoundTrip(t *testing.T) {
 	store, ctx := openClient(t, routertest.Start(t, 16)), t.Context()
 	require.Equal(t, 16, store.PartitionCount())
 	for index, pair := range [][2][]byte{
@@ -62,6 +67,10 @@ func TestOperationsRoundTrip(t *testing.T) {
 }
 
 func TestInvalidRequestsReachNoNode(t *testing.T) {
+	sockettest.Run(t, testInvalidRequestsReachNoNode)
+}
+
+func testInvalidRequestsReachNoNode(t *testing.T) {
 	cluster := routertest.Start(t, 1)
 	store := openClient(t, cluster)
 	for _, request := range []client.Request{
@@ -81,6 +90,10 @@ func TestInvalidRequestsReachNoNode(t *testing.T) {
 }
 
 func TestSubmitCopiesKeyAndValue(t *testing.T) {
+	sockettest.Run(t, testSubmitCopiesKeyAndValue)
+}
+
+func testSubmitCopiesKeyAndValue(t *testing.T) {
 	cluster := routertest.Start(t, 1)
 	cluster.SetRoute(0, wire.RouteReconfiguring, 0)
 	store := openClient(t, cluster)
@@ -96,6 +109,10 @@ func TestSubmitCopiesKeyAndValue(t *testing.T) {
 }
 
 func TestScanYieldsEachKeyOnce(t *testing.T) {
+	sockettest.Run(t, testScanYieldsEachKeyOnce)
+}
+
+func testScanYieldsEachKeyOnce(t *testing.T) {
 	for _, size := range []struct{ partitionCount, keyCount int }{{2, 2500}, {300, 4000}, {10_000, 5}, {5, 0}} {
 		store := openClient(t, routertest.Start(t, size.partitionCount))
 		expected, actual := map[string]int{}, map[string]int{}
@@ -113,6 +130,10 @@ func TestScanYieldsEachKeyOnce(t *testing.T) {
 }
 
 func TestScanStopsAtUnavailablePartition(t *testing.T) {
+	sockettest.Run(t, testScanStopsAtUnavailablePartition)
+}
+
+func testScanStopsAtUnavailablePartition(t *testing.T) {
 	cluster := routertest.Start(t, 8)
 	cluster.SetRoute(4, wire.RouteUnavailable, 0)
 	store := openClient(t, cluster)
@@ -139,6 +160,10 @@ func TestScanStopsAtUnavailablePartition(t *testing.T) {
 }
 
 func TestOpenReportsItsFailure(t *testing.T) {
+	sockettest.Run(t, testOpenReportsItsFailure)
+}
+
+func testOpenReportsItsFailure(t *testing.T) {
 	cluster := routertest.Start(t, 1)
 	path := saveClusterFile(t, cluster)
 	_, err := client.Open(t.Context(), path, client.WithPendingLimits(0, 1))

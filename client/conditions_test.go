@@ -8,9 +8,14 @@ import (
 
 	"github.com/pinecrest-freight/salvor/client"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 func TestContradictoryOptionsAreInvalid(t *testing.T) {
+	sockettest.Run(t, testContradictoryOptionsAreInvalid)
+}
+
+func testContradictoryOptionsAreInvalid(t *testing.T) {
 	store := openClient(t, routertest.Start(t, 1))
 	for expected, request := range map[string]client.Request{
 		"unknown condition":  {Operation: client.OperationSet, Condition: 9},

@@ -17,15 +17,15 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
-	"github.com/pinecrest-freight/salvor/internal/testing/stalltest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // sendHTTP presents the credential credentialName, or no certificate if that is empty.
 func (c *testCluster) sendHTTP(credentialName, method, address, path, body string) (status int, text string) {
-	scheme, roundTripper := "http://", &http.Transport{DisableKeepAlives: true}
+	scheme, roundTripper := "http://", &http.Transport{DisableKeepAlives: true, DialContext: sockettest.DialContext}
 	if c.Credentials != "" {
 		var err error
 		scheme = "https://"
@@ -36,22 +36,21 @@ func (c *testCluster) sendHTTP(credentialName, method, address, path, body strin
 		credential := credentialstest.Load(c.t, c.Cluster, credentialName)
 		roundTripper.TLSClientConfig.Certificates = credential.NewClientConfig(credentials.Identity{}).Certificates
 	}
-	require.NoError(c.t, stalltest.RepeatAfterStall(c.t, func() error {
-		request, err := http.NewRequestWithContext(c.t.Context(), method, scheme+address+path, strings.NewReader(body))
-		require.NoError(c.t, err)
-		response, err := roundTripper.RoundTrip(request)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		data, err := io.ReadAll(response.Body)
-		status, text = response.StatusCode, string(data)
-		return err
-	}))
-	return status, text
+	request, err := http.NewRequestWithContext(c.t.Context(), method, scheme+address+path, strings.NewReader(body))
+	require.NoError(c.t, err)
+	response, err := roundTripper.RoundTrip(request)
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	return response.StatusCode, string(data)
 }
 
 func TestAdminEndpointsRequireTheirRoles(t *testing.T) {
+	sockettest.Run(t, testAdminEndpointsRequireTheirRoles)
+}
+
+func testAdminEndpointsRequireTheirRoles(t *testing.T) {
 	c := startTestCluster(t, true)
 	// The empty body is malformed, so a request that passes the role check ends with 400 and changes nothing.
 	const passed, forbidden = http.StatusBadRequest, http.StatusForbidden
@@ -81,6 +80,10 @@ func TestAdminEndpointsRequireTheirRoles(t *testing.T) {
 }
 
 func TestApprovalNamesTheCertificatesOperator(t *testing.T) {
+	sockettest.Run(t, testApprovalNamesTheCertificatesOperator)
+}
+
+func testApprovalNamesTheCertificatesOperator(t *testing.T) {
 	c := newTestCluster(t, true)
 	require.NoError(t, credentials.Issue(c.Cluster, time.Hour, credentials.Identity{Role: credentials.RoleOperator, Name: "ada"}))
 	process := Process{
@@ -99,6 +102,10 @@ func TestApprovalNamesTheCertificatesOperator(t *testing.T) {
 }
 
 func TestLeaderLogsChangesWithTheirOperator(t *testing.T) {
+	sockettest.Run(t, testLeaderLogsChangesWithTheirOperator)
+}
+
+func testLeaderLogsChangesWithTheirOperator(t *testing.T) {
 	c := startTestCluster(t, true)
 	require.NoError(t, credentials.Issue(c.Cluster, time.Hour, credentials.Identity{Role: credentials.RoleOperator, Name: "ada"}))
 	_, err := c.openAdminClient("ada").SetRebuild(t.Context(), api.RebuildChange{Paused: new(true)})
@@ -110,8 +117,12 @@ func TestLeaderLogsChangesWithTheirOperator(t *testing.T) {
 }
 
 func TestGoClientWritesWithTheDefaultCredentialOnly(t *testing.T) {
+	sockettest.Run(t, testGoClientWritesWithTheDefaultCredentialOnly)
+}
+
+func testGoClientWritesWithTheDefaultCredentialOnly(t *testing.T) {
 	c := startTestCluster(t, true)
-	store, err := client.Open(t.Context(), c.file, client.WithTimeout(testTimeout))
+	store, err := client.Open(t.Context(), c.file)
 	require.NoError(t, err)
 	defer store.Close()
 	_, err = store.Put(t.Context(), []byte("key"), make([]byte, client.MaxValueSize))
@@ -122,7 +133,7 @@ func TestGoClientWritesWithTheDefaultCredentialOnly(t *testing.T) {
 
 func TestAdminRequestOfAnotherClusterIsRefused(t *testing.T) {
 	for expected, usesTLS := range map[string]bool{"belongs to cluster": false, "unknown authority": true} {
-		t.Run(expected, func(t *testing.T) {
+		sockettest.RunSubtest(t, expected, func(t *testing.T) {
 			c := startTestCluster(t, usesTLS)
 			other := &testCluster{Cluster: config.NewCluster(c.Partitions), t: t}
 			other.Metas = c.Metas
@@ -137,6 +148,10 @@ func TestAdminRequestOfAnotherClusterIsRefused(t *testing.T) {
 }
 
 func TestNodeCannotClaimAnotherIdentity(t *testing.T) {
+	sockettest.Run(t, testNodeCannotClaimAnotherIdentity)
+}
+
+func testNodeCannotClaimAnotherIdentity(t *testing.T) {
 	c := startTestCluster(t, true)
 	endpoint := &transport.Endpoint{
 		ClusterID: c.ID, Name: "n1", Credential: credentialstest.Load(t, c.Cluster, "n1"), Logger: slog.New(slog.DiscardHandler),

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/operator/bulk"
 )
@@ -26,6 +27,10 @@ func (c *testCluster) openBulkCluster(name string) *bulk.Cluster {
 }
 
 func TestLimitedCertificateExportsAndImportsOnlyItsKeys(t *testing.T) {
+	sockettest.Run(t, testLimitedCertificateExportsAndImportsOnlyItsKeys)
+}
+
+func testLimitedCertificateExportsAndImportsOnlyItsKeys(t *testing.T) {
 	c := startSharedCluster(t)
 	importKey := func(name, key string) error {
 		path := filepath.Join(t.TempDir(), "input")

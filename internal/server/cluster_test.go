@@ -2,12 +2,10 @@ package server
 
 import (
 	"context"
-	"flag"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -18,31 +16,17 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
-	"github.com/pinecrest-freight/salvor/internal/testing/stalltest"
 	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
-const (
-	// testTimeout only ends a hang, so it exceeds any stall of a busy machine.
-	testTimeout = 2 * time.Minute
-	// startTimeout only ends a hang: a start needs dozens of syncs in sequence, and no test measures it.
-	startTimeout = 2 * time.Minute
-)
+// testTimeout bounds a wait in simulated time.
+const testTimeout = 20 * time.Second
 
-// TestMain runs at most four tests at once. Their clusters share one process, and more would starve each other into failovers.
-func TestMain(m *testing.M) {
-	flag.Parse()
-	parallel := flag.Lookup("test.parallel").Value
-	if err := parallel.Set(strconv.Itoa(min(4, parallel.(flag.Getter).Get().(int)))); err != nil {
-		panic(err)
-	}
-	m.Run()
-}
-
-// testCluster is one member and three nodes inside this process, on real listeners.
+// testCluster is one member and three nodes inside this process, in simulated time.
 type testCluster struct {
 	*config.Cluster
 	t         *testing.T
@@ -65,9 +49,7 @@ func newTestCluster(t *testing.T, usesTLS bool) *testCluster {
 	})
 	c.Settings.LogSize, c.Settings.MemoryTableSize = 16<<20, 4<<20
 	c.AddLoopbackProcesses(1, 3, 3, func(int) int {
-		listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = listener.Close() })
+		listener := porttest.OpenListener(t)
 		c.listeners[listener.Addr().String()] = listener
 		return listener.Addr().(*net.TCPAddr).Port
 	})
@@ -100,6 +82,7 @@ func (c *testCluster) startProcess(name string, wrapFS func(vfs.FS) vfs.FS) {
 			_ = RunNode(c.t.Context(), NodeOptions{
 				Process: process, ClientListener: c.listeners[c.Nodes[id].ClientAddress], SharedMemoryDirectory: sharedMemoryDirectory,
 				ClusterClientListener: c.listeners[c.Nodes[id].GetClusterClientAddress()],
+				Simulation:            sockettest.FindNetwork(c.t),
 			})
 		} else {
 			process.Listener = c.listeners[c.Metas[0].Address]
@@ -109,7 +92,6 @@ func (c *testCluster) startProcess(name string, wrapFS func(vfs.FS) vfs.FS) {
 }
 
 func startTestCluster(t *testing.T, usesTLS bool) *testCluster {
-	t.Parallel()
 	c := newTestCluster(t, usesTLS)
 	for _, name := range []string{"m0", "n0", "n1", "n2"} {
 		c.startProcess(name, nil)
@@ -119,12 +101,9 @@ func startTestCluster(t *testing.T, usesTLS bool) *testCluster {
 }
 
 func (c *testCluster) waitUntilHealthy() {
-	ctx, cancel := context.WithTimeout(c.t.Context(), startTimeout)
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 	defer cancel()
 	_, err := c.openAdminClient("operator").Bootstrap(ctx)
-	for err != nil && ctx.Err() == nil && admin.IsRepeatableBootstrapFailure(err.Error()) {
-		_, err = c.openAdminClient("operator").Bootstrap(ctx)
-	}
 	require.NoError(c.t, err)
 	require.NoError(c.t, c.openAdminClient("operator").WaitUntilHealthy(ctx))
 }
@@ -136,14 +115,11 @@ func (c *testCluster) openAdminClient(credentialName string) *admin.Client {
 		client, err = admin.OpenClient(c.Cluster, credentials.GetFile(c.Cluster, credentialName))
 		require.NoError(c.t, err)
 	}
-	client.ElectionTimeout, client.RequestTimeout = testTimeout, testTimeout
 	return client
 }
 
-func (c *testCluster) dialProcess(endpoint *transport.Endpoint, name, address string, channel transport.Channel) (socket net.Conn) {
-	require.NoError(c.t, stalltest.RepeatAfterStall(c.t, func() (err error) {
-		socket, err = endpoint.Dial(c.t.Context(), name, address, channel)
-		return err
-	}))
+func (c *testCluster) dialProcess(endpoint *transport.Endpoint, name, address string, channel transport.Channel) net.Conn {
+	socket, err := endpoint.Dial(c.t.Context(), name, address, channel)
+	require.NoError(c.t, err)
 	return socket
 }

@@ -11,12 +11,16 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/operator/observer"
 	"github.com/pinecrest-freight/salvor/internal/platform/metrics"
 )
 
 func TestExpiringCertificateIsAConditionEverywhere(t *testing.T) {
-	t.Parallel()
+	sockettest.Run(t, testExpiringCertificateIsAConditionEverywhere)
+}
+
+func testExpiringCertificateIsAConditionEverywhere(t *testing.T) {
 	c := newTestCluster(t, true)
 	require.NoError(t, os.Remove(credentials.GetFile(c.Cluster, "n1")))
 	require.NoError(t, credentials.Issue(c.Cluster, time.Hour, credentials.Identity{Role: credentials.RoleNode, Name: "n1"}))
@@ -42,6 +46,10 @@ func TestExpiringCertificateIsAConditionEverywhere(t *testing.T) {
 }
 
 func TestViewOfANodeNeedsAReader(t *testing.T) {
+	sockettest.Run(t, testViewOfANodeNeedsAReader)
+}
+
+func testViewOfANodeNeedsAReader(t *testing.T) {
 	c := startTestCluster(t, true)
 	for name, expected := range map[string]int{"": http.StatusUnauthorized, "client": http.StatusForbidden, "reader": http.StatusOK} {
 		code, _ := c.sendHTTP(name, http.MethodPost, c.Nodes[0].Address, api.PathView, "{}")
@@ -50,6 +58,10 @@ func TestViewOfANodeNeedsAReader(t *testing.T) {
 }
 
 func TestFailedReloadIsAConditionUntilTheFileIsRepaired(t *testing.T) {
+	sockettest.Run(t, testFailedReloadIsAConditionUntilTheFileIsRepaired)
+}
+
+func testFailedReloadIsAConditionUntilTheFileIsRepaired(t *testing.T) {
 	c := startTestCluster(t, true)
 	watcher := observer.Observer{Client: c.openAdminClient("reader"), Cluster: c.Cluster}
 	names := []string{"m0", "n1"}

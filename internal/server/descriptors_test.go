@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"testing"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/network/resp"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
@@ -46,8 +46,11 @@ func TestAmpleLimitGivesEveryUseItsMaximum(t *testing.T) {
 }
 
 func TestHTTPRequestBeyondTheLimitIsToldOfIt(t *testing.T) {
-	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
-	require.NoError(t, err)
+	sockettest.Run(t, testHTTPRequestBeyondTheLimitIsToldOfIt)
+}
+
+func testHTTPRequestBeyondTheLimitIsToldOfIt(t *testing.T) {
+	listener := porttest.OpenListener(t)
 	process := &Process{Cluster: config.NewCluster(1), Name: "m0", Descriptors: DescriptorBudget{HTTPCount: 4}, Logger: slog.Default()}
 	started := make(chan struct{})
 	stop := process.serveHTTP(listener, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
@@ -56,7 +59,7 @@ func TestHTTPRequestBeyondTheLimitIsToldOfIt(t *testing.T) {
 	}), func(error) {})
 	defer func() { require.NoError(t, stop()) }()
 	for index := range 10 {
-		conn, err := net.Dial("tcp", listener.Addr().String())
+		conn, err := sockettest.Dial(t.Context(), listener.Addr().String())
 		require.NoError(t, err)
 		defer conn.Close()
 		if index < 3 { // The other connections stay idle.
@@ -65,7 +68,7 @@ func TestHTTPRequestBeyondTheLimitIsToldOfIt(t *testing.T) {
 			<-started
 		}
 	}
-	response, err := (&http.Client{Timeout: testTimeout}).Get("http://" + listener.Addr().String())
+	response, err := (&http.Client{Timeout: testTimeout, Transport: &http.Transport{DialContext: sockettest.DialContext}}).Get("http://" + listener.Addr().String())
 	require.NoError(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)

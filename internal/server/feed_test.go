@@ -7,9 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/client"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 func TestLimitedCertificateFollowsOnlyItsKeys(t *testing.T) {
+	sockettest.Run(t, testLimitedCertificateFollowsOnlyItsKeys)
+}
+
+func testLimitedCertificateFollowsOnlyItsKeys(t *testing.T) {
 	c := startSharedCluster(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()

@@ -8,11 +8,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 )
 
 func TestUnfinishedHandshakesExcludeNobody(t *testing.T) {
-	t.Parallel()
+	sockettest.Run(t, testUnfinishedHandshakesExcludeNobody)
+}
+
+func testUnfinishedHandshakesExcludeNobody(t *testing.T) {
 	c := newTestCluster(t, false)
 	address, dialer := c.Nodes[0].Address, &transport.Endpoint{ClusterID: c.ID, Name: "n1"}
 	process := &Process{
@@ -32,5 +36,5 @@ func TestUnfinishedHandshakesExcludeNobody(t *testing.T) {
 	require.Eventually(t, func() bool {
 		conn, err := dialer.Dial(t.Context(), "n0", address, transport.ChannelLive)
 		return err == nil && conn.Close() == nil
-	}, startTimeout, 10*time.Millisecond)
+	}, testTimeout, 10*time.Millisecond)
 }

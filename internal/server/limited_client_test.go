@@ -1,7 +1,10 @@
 package server
 
 import (
+	"context"
+	"crypto/tls"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,6 +18,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -22,7 +26,6 @@ import (
 // startSharedCluster issues the password and the client "writer", for the prefixes "b:" and "d:", and "viewer", which only reads "b:".
 // It stores ten keys under each of "a:" to "e:".
 func startSharedCluster(t *testing.T) *testCluster {
-	t.Parallel()
 	c := newTestCluster(t, true)
 	for name, prefixes := range map[string][]string{"writer": {"d:", "b:"}, "viewer": {"b:"}} {
 		limits, err := credentials.EncodeLimits(prefixes, name == "viewer")
@@ -53,7 +56,7 @@ func listKeys(letters string) (keys []string) {
 }
 
 func (c *testCluster) openStore(name string) *client.Client {
-	store, err := client.Open(c.t.Context(), c.file, client.WithCredential(credentials.GetFile(c.Cluster, name)), client.WithTimeout(testTimeout))
+	store, err := client.Open(c.t.Context(), c.file, client.WithCredential(credentials.GetFile(c.Cluster, name)))
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = store.Close() })
 	return store
@@ -69,13 +72,24 @@ func (c *testCluster) openRedisClient(node int, password string) *redis.Client {
 	tlsConfig, _, err := credentials.LoadRESPClient(c.Cluster)
 	require.NoError(c.t, err)
 	opened := redis.NewClient(&redis.Options{
-		Addr: c.Nodes[node].ClientAddress, TLSConfig: tlsConfig, Password: password, DialTimeout: testTimeout, ReadTimeout: testTimeout,
+		Addr: c.Nodes[node].ClientAddress, Password: password,
+		Dialer: func(ctx context.Context, _, address string) (net.Conn, error) {
+			conn, err := sockettest.Dial(ctx, address)
+			if err != nil {
+				return nil, err
+			}
+			return tls.Client(conn, tlsConfig), nil
+		},
 	})
 	c.t.Cleanup(func() { _ = opened.Close() })
 	return opened
 }
 
 func TestLimitedCertificateReachesOnlyItsKeys(t *testing.T) {
+	sockettest.Run(t, testLimitedCertificateReachesOnlyItsKeys)
+}
+
+func testLimitedCertificateReachesOnlyItsKeys(t *testing.T) {
 	c, ctx := startSharedCluster(t), t.Context()
 	writer, viewer := c.openStore("writer"), c.openStore("viewer")
 	_, err := writer.Put(ctx, []byte("d:0"), nil)
@@ -99,6 +113,10 @@ func TestLimitedCertificateReachesOnlyItsKeys(t *testing.T) {
 }
 
 func TestLimitedCertificateSendsNoReplay(t *testing.T) {
+	sockettest.Run(t, testLimitedCertificateSendsNoReplay)
+}
+
+func testLimitedCertificateSendsNoReplay(t *testing.T) {
 	c := startSharedCluster(t)
 	endpoint := &transport.Endpoint{ClusterID: c.ID, Credential: credentialstest.Load(t, c.Cluster, "writer")}
 	conn := transport.NewConn(c.dialProcess(endpoint, c.Nodes[0].Name, c.Nodes[0].Address, transport.ChannelClient))
@@ -111,6 +129,10 @@ func TestLimitedCertificateSendsNoReplay(t *testing.T) {
 }
 
 func TestScanPageResumesAtNoForeignKey(t *testing.T) {
+	sockettest.Run(t, testScanPageResumesAtNoForeignKey)
+}
+
+func testScanPageResumesAtNoForeignKey(t *testing.T) {
 	c := startSharedCluster(t)
 	endpoint := transport.Endpoint{ClusterID: c.ID, Credential: credentialstest.Load(t, c.Cluster, "viewer")}
 	pageCount := 0
@@ -132,6 +154,10 @@ func TestScanPageResumesAtNoForeignKey(t *testing.T) {
 }
 
 func TestLimitedPasswordReachesOnlyItsKeys(t *testing.T) {
+	sockettest.Run(t, testLimitedPasswordReachesOnlyItsKeys)
+}
+
+func testLimitedPasswordReachesOnlyItsKeys(t *testing.T) {
 	c, ctx := startSharedCluster(t), t.Context()
 	writer, viewer := c.openRedisClient(0, c.readPassword("writer")), c.openRedisClient(1, c.readPassword("viewer"))
 	require.NoError(t, writer.Set(ctx, "b:0", "new", 0).Err())

@@ -16,16 +16,20 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/discovery"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
 // Each member has a trusted time of the same rank, which identifies it by its FloorLead. The log has none.
 func TestFollowerLearnsTheTrustedTimeOfTheLeader(t *testing.T) {
+	sockettest.Run(t, testFollowerLearnsTheTrustedTimeOfTheLeader)
+}
+
+func testFollowerLearnsTheTrustedTimeOfTheLeader(t *testing.T) {
 	cluster, logger, listeners := config.NewCluster(1), slog.New(slog.DiscardHandler), map[string]net.Listener{}
 	names := []string{"m0", "m1"}
 	for _, name := range names {
-		listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
-		require.NoError(t, err)
+		listener := porttest.OpenListener(t)
 		listeners[name], cluster.Metas = listener, append(cluster.Metas, config.Meta{Name: name, Address: listener.Addr().String()})
 	}
 	var servers []*metaServer
@@ -46,7 +50,7 @@ func TestFollowerLearnsTheTrustedTimeOfTheLeader(t *testing.T) {
 				FS: fault.NewDisk(func() time.Duration { return 0 }).FS(), Listener: listeners[name],
 				GetWallTime: s.GetWallTime, GetTrustedTime: s.encodeTrustedTime,
 				Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
-					return new(net.Dialer).DialContext(ctx, "tcp", address)
+					return sockettest.Dial(ctx, address)
 				},
 			}, s)
 		})
@@ -62,5 +66,5 @@ func TestFollowerLearnsTheTrustedTimeOfTheLeader(t *testing.T) {
 	}
 	require.Eventually(t, func() bool {
 		return servers[0].service.ContinueTrustedTime().FloorLead == servers[1].service.ContinueTrustedTime().FloorLead
-	}, startTimeout, 10*time.Millisecond)
+	}, testTimeout, 10*time.Millisecond)
 }

@@ -15,11 +15,16 @@ import (
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/discovery"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
 // The cluster file still lists two members that the group lacks, and no timer runs.
 func TestNewLeaderKnowsTheAppliedMembers(t *testing.T) {
+	sockettest.Run(t, testNewLeaderKnowsTheAppliedMembers)
+}
+
+func testNewLeaderKnowsTheAppliedMembers(t *testing.T) {
 	cluster, logger, port := config.NewCluster(1), slog.New(slog.DiscardHandler), 0
 	cluster.AddLoopbackProcesses(3, 3, 3, func(int) int { port++; return port })
 	s := &metaServer{
@@ -47,6 +52,6 @@ func TestNewLeaderKnowsTheAppliedMembers(t *testing.T) {
 			}
 		})
 		return isLeader
-	}, startTimeout, 10*time.Millisecond)
+	}, testTimeout, 10*time.Millisecond)
 	require.Len(t, members, 1)
 }

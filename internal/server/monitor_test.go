@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/client"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/platform/metrics"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 )
@@ -40,7 +41,10 @@ func (c *testCluster) waitForState(address string, expected metrics.State) {
 }
 
 func TestEndpointsTellReplayingFromWaitingFromReady(t *testing.T) {
-	t.Parallel()
+	sockettest.Run(t, testEndpointsTellReplayingFromWaitingFromReady)
+}
+
+func testEndpointsTellReplayingFromWaitingFromReady(t *testing.T) {
 	c, released := newTestCluster(t, false), make(chan struct{})
 	release := sync.OnceFunc(func() { close(released) })
 	defer release()
@@ -60,13 +64,17 @@ func TestEndpointsTellReplayingFromWaitingFromReady(t *testing.T) {
 }
 
 func TestMetricsNeedAReaderAndMatchTheAlertsAndTheDocumentation(t *testing.T) {
+	sockettest.Run(t, testMetricsNeedAReaderAndMatchTheAlertsAndTheDocumentation)
+}
+
+func testMetricsNeedAReaderAndMatchTheAlertsAndTheDocumentation(t *testing.T) {
 	c := startTestCluster(t, true)
 	c.waitForState(c.Nodes[0].Address, metrics.StateReady)
 	for name, expected := range map[string]int{"": http.StatusUnauthorized, "client": http.StatusForbidden, "operator": http.StatusOK} {
 		status, _ := c.sendHTTP(name, http.MethodGet, c.Nodes[0].Address, metrics.PathMetrics, "")
 		require.Equal(t, expected, status)
 	}
-	store, err := client.Open(t.Context(), c.file, client.WithTimeout(testTimeout))
+	store, err := client.Open(t.Context(), c.file)
 	require.NoError(t, err)
 	defer store.Close()
 	_, err = store.Put(t.Context(), []byte("key"), []byte("value"))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 // refusingListener closes the next connection once refusesNext is set.
@@ -29,7 +30,10 @@ func (l *refusingListener) Accept() (net.Conn, error) {
 }
 
 func TestRenewalIsPresentedAgainAfterAFailedHandshake(t *testing.T) {
-	t.Parallel()
+	sockettest.Run(t, testRenewalIsPresentedAgainAfterAFailedHandshake)
+}
+
+func testRenewalIsPresentedAgainAfterAFailedHandshake(t *testing.T) {
 	c := newTestCluster(t, true)
 	listener := &refusingListener{Listener: c.listeners[c.Metas[0].Address]}
 	c.listeners[c.Metas[0].Address] = listener

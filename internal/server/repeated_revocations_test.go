@@ -2,7 +2,6 @@ package server
 
 import (
 	"fmt"
-	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -12,17 +11,19 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
-	"github.com/pinecrest-freight/salvor/internal/testing/stalltest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // A silent process would cost one timeout for each revocation.
 func TestRepeatedRevocationsSkipAProcessThatHasFailed(t *testing.T) {
+	sockettest.Run(t, testRepeatedRevocationsSkipAProcessThatHasFailed)
+}
+
+func testRepeatedRevocationsSkipAProcessThatHasFailed(t *testing.T) {
 	c := startTestCluster(t, true)
-	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
+	listener := porttest.OpenListener(t)
 	var connectionCount atomic.Int64
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
@@ -39,10 +40,7 @@ func TestRepeatedRevocationsSkipAProcessThatHasFailed(t *testing.T) {
 	for index := range revocations {
 		revocations[index] = wire.Revocation{Subject: fmt.Sprint("former", index), IssuedThrough: 1}
 	}
-	require.NoError(t, stalltest.RepeatAfterStall(t, func() error {
-		connectionCount.Store(0)
-		return operator.RepeatRevocations(t.Context(), revocations)
-	}))
+	require.NoError(t, operator.RepeatRevocations(t.Context(), revocations))
 	require.Positive(t, connectionCount.Load())
 	require.Less(t, connectionCount.Load(), int64(len(revocations)))
 }

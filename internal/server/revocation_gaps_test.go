@@ -17,9 +17,9 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
 	"github.com/pinecrest-freight/salvor/internal/network/discovery"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
-	"github.com/pinecrest-freight/salvor/internal/testing/stalltest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -43,24 +43,26 @@ func TestUnreadableRevocationsAdmitNoClient(t *testing.T) {
 
 // The command's credentials directory has no revoked.log, as on another machine.
 func TestCommandAfterTheRevocationOfAServer(t *testing.T) {
+	sockettest.Run(t, testCommandAfterTheRevocationOfAServer)
+}
+
+func testCommandAfterTheRevocationOfAServer(t *testing.T) {
 	c := startTestCluster(t, true)
 	config := credentialstest.Load(t, c.Cluster, "n2").NewClientConfig(credentials.Identity{})
 	chains, err := config.Certificates[0].Leaf.Verify(x509.VerifyOptions{Roots: config.RootCAs})
 	require.NoError(t, err)
 	revocation, err := credentials.NewRevocation(c.Cluster, "n2", false)
 	require.NoError(t, err)
-	require.NoError(t, stalltest.RepeatAfterStall(t, func() error {
-		return joinReportErrors(c.openAdminClient("operator").Revoke(t.Context(), revocation)[:1])
-	}))
+	require.Empty(t, c.openAdminClient("operator").Revoke(t.Context(), revocation)[0].Error)
 	require.Eventually(t, func() bool {
 		client := credentialstest.Load(t, c.Cluster, "client")
 		discovery.NewDirectory(c.Cluster, client).FetchRevocations(t.Context())
 		return client.GetPolicy().CheckPeer(chains) != nil
-	}, startTimeout, 10*time.Millisecond)
+	}, testTimeout, 10*time.Millisecond)
 	require.Eventually(t, func() bool {
 		reports := c.openAdminClient("operator").ListCredentialReports(t.Context())
 		return reports[0].Error == "" && strings.Contains(reports[3].Error, `the certificate of node "n2" is revoked`)
-	}, startTimeout, 10*time.Millisecond)
+	}, testTimeout, 10*time.Millisecond)
 }
 
 // startFirstPort runs only the credential keeper and the first port of a process.
@@ -77,7 +79,10 @@ func (c *testCluster) startFirstPort(name, address string) *monitor {
 }
 
 func TestProcessesReauthenticateTheirConnections(t *testing.T) {
-	t.Parallel()
+	sockettest.Run(t, testProcessesReauthenticateTheirConnections)
+}
+
+func testProcessesReauthenticateTheirConnections(t *testing.T) {
 	c := newTestCluster(t, true)
 	dialer, listener := c.startFirstPort("n0", c.Nodes[0].Address), c.startFirstPort("m0", c.Metas[0].Address)
 	go func() {
@@ -93,7 +98,7 @@ func TestProcessesReauthenticateTheirConnections(t *testing.T) {
 			_, err = conn.Read(make([]byte, 1))
 		}
 		return err == nil
-	}, startTimeout, 10*time.Millisecond)
+	}, testTimeout, 10*time.Millisecond)
 	require.NoError(t, credentials.AddAuthority(c.Cluster))
 	// The successors keep this expiry, which tells them from the certificates of the handshake.
 	require.NoError(t, credentials.Renew(c.Cluster, time.Hour, dialer.credential.Identity, listener.credential.Identity))
@@ -103,7 +108,7 @@ func TestProcessesReauthenticateTheirConnections(t *testing.T) {
 		limit := time.Now().Add(time.Hour)
 		inbound, outbound := listener.credential.ListPeerExpiries(credentials.RoleNode)["n0"], dialer.credential.ListPeerExpiries(credentials.RoleMeta)["m0"]
 		return !inbound.IsZero() && inbound.Before(limit) && !outbound.IsZero() && outbound.Before(limit)
-	}, startTimeout, 10*time.Millisecond)
+	}, testTimeout, 10*time.Millisecond)
 }
 
 func TestProcessWithUnreadableRevocationsEndsNoRefusalOfAnother(t *testing.T) {

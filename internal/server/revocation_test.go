@@ -1,8 +1,6 @@
 package server
 
 import (
-	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"testing"
@@ -16,45 +14,32 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
-	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
-	"github.com/pinecrest-freight/salvor/internal/testing/stalltest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func (c *testCluster) revokeCredential(name string) {
 	revocation, err := credentials.NewRevocation(c.Cluster, name, false)
 	require.NoError(c.t, err)
-	operator := c.openAdminClient("operator")
-	require.NoError(c.t, stalltest.RepeatAfterStall(c.t, func() error { return joinReportErrors(operator.Revoke(c.t.Context(), revocation)) }))
+	for _, report := range c.openAdminClient("operator").Revoke(c.t.Context(), revocation) {
+		require.Empty(c.t, report.Error, report.Name)
+	}
 }
 
 // requireRevocationOfPassword requires that the open connection of redisClient refuses command once the password is revoked.
 func (c *testCluster) requireRevocationOfPassword(name string, redisClient *redis.Client, command ...any) {
-	var err error
-	hasStalled := stalltest.DetectStall(func() {
-		require.NoError(c.t, redisClient.Ping(c.t.Context()).Err())
-		c.revokeCredential(name + ".password")
-		err = redisClient.Do(c.t.Context(), command...).Err()
-	})
-	if hasStalled && redis.HasErrorPrefix(err, "WRONGPASS") {
-		c.t.Log("the node has closed the connection after a stall, and refuses the password on the next one")
-	} else {
-		require.ErrorContains(c.t, err, "has been revoked")
-	}
-}
-
-func joinReportErrors(reports []admin.CredentialReport) (err error) {
-	for _, report := range reports {
-		if report.Error != "" {
-			err = errors.Join(err, fmt.Errorf("%s: %s", report.Name, report.Error))
-		}
-	}
-	return err
+	require.NoError(c.t, redisClient.Ping(c.t.Context()).Err())
+	c.revokeCredential(name + ".password")
+	require.ErrorContains(c.t, redisClient.Do(c.t.Context(), command...).Err(), "has been revoked")
 }
 
 func TestRevocationEndsOpenConnections(t *testing.T) {
+	sockettest.Run(t, testRevocationEndsOpenConnections)
+}
+
+func testRevocationEndsOpenConnections(t *testing.T) {
 	c, ctx := startTestCluster(t, true), t.Context()
 	endpoint := transport.Endpoint{ClusterID: c.ID, Credential: credentialstest.Load(t, c.Cluster, "client"), Logger: slog.New(slog.DiscardHandler)}
 	conn := c.dialProcess(&endpoint, "n0", c.Nodes[0].Address, transport.ChannelClient)
@@ -65,11 +50,8 @@ func TestRevocationEndsOpenConnections(t *testing.T) {
 	require.NotEmpty(t, reader.Revoke(ctx, wire.Revocation{Subject: "operator", IssuedThrough: time.Now().UnixNano()})[0].Error)
 
 	c.revokeCredential("client")
-	err := os.ErrDeadlineExceeded
-	for step := 0; step < 400 && errors.Is(err, os.ErrDeadlineExceeded); step++ { // These are 4 s, in which a stall counts as one step.
-		_ = conn.SetReadDeadline(time.Now().Add(10 * time.Millisecond))
-		_, err = conn.Read(make([]byte, 1))
-	}
+	require.NoError(t, conn.SetReadDeadline(time.Now().Add(4*time.Second)))
+	_, err := conn.Read(make([]byte, 1))
 	require.Error(t, err)
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 	_, err = endpoint.Dial(ctx, "n0", c.Nodes[0].Address, transport.ChannelClient)
@@ -120,6 +102,10 @@ func TestRevocationNeedsAPlausibleTime(t *testing.T) {
 }
 
 func TestRenewalEndsTheExpiryConditionWithoutARestart(t *testing.T) {
+	sockettest.Run(t, testRenewalEndsTheExpiryConditionWithoutARestart)
+}
+
+func testRenewalEndsTheExpiryConditionWithoutARestart(t *testing.T) {
 	c := startTestCluster(t, true)
 	identities := []credentials.Identity{{Role: credentials.RoleMeta, Name: "m0"}, {Role: credentials.RoleNode, Name: "n1"}, {Role: credentials.RoleClient, Name: "client"}}
 	waitForExpiryCount := func(expected int) {
@@ -135,12 +121,12 @@ func TestRenewalEndsTheExpiryConditionWithoutARestart(t *testing.T) {
 		}, testTimeout, 50*time.Millisecond)
 	}
 	require.NoError(t, credentials.Renew(c.Cluster, time.Hour, identities...))
-	store, err := client.Open(t.Context(), c.file, client.WithTimeout(testTimeout))
+	store, err := client.Open(t.Context(), c.file)
 	require.NoError(t, err)
 	waitForExpiryCount(3)
 	require.NoError(t, store.Close())
 	waitForExpiryCount(2)
-	store, err = client.Open(t.Context(), c.file, client.WithTimeout(testTimeout))
+	store, err = client.Open(t.Context(), c.file)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, store.Close()) }()
 	waitForExpiryCount(3)

@@ -8,9 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/client"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 func TestGoClientStoresAParcel(t *testing.T) {
+	sockettest.Run(t, testGoClientStoresAParcel)
+}
+
+func testGoClientStoresAParcel(t *testing.T) {
 	c, ctx := startTestCluster(t, true), t.Context()
 	store, key := c.openStore("client"), "parcel:{17}"
 	scan := client.Transaction{IdempotencyID: "scan-1", Commands: []client.Command{
@@ -59,6 +64,10 @@ func TestGoClientStoresAParcel(t *testing.T) {
 }
 
 func TestLimitsCoverEveryKeyOfATransaction(t *testing.T) {
+	sockettest.Run(t, testLimitsCoverEveryKeyOfATransaction)
+}
+
+func testLimitsCoverEveryKeyOfATransaction(t *testing.T) {
 	c, ctx := startSharedCluster(t), t.Context()
 	redisWriter, goWriter := c.openRedisClient(0, c.readPassword("writer")), c.openStore("writer")
 	for _, command := range []client.Command{

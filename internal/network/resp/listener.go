@@ -53,11 +53,17 @@ func newClientSocket(server *Server, conn *transport.QuotaConn, period *period) 
 	return &clientSocket{QuotaConn: conn, period: period, server: server, raw: raw}
 }
 
+// tcpListener has the methods that a *net.TCPListener adds to a net.Listener.
+type tcpListener interface {
+	syscall.Conn
+	SetDeadline(deadline time.Time) error
+}
+
 // periodListener returns connections of the type *clientSocket. After a pause it closes those that are in the
 // backlog: the kernel accepted them and their commands while the process did not run.
 type periodListener struct {
 	net.Listener
-	socket *net.TCPListener
+	socket tcpListener
 	server *Server
 	pauses *pauseDetector
 	period *period
@@ -97,6 +103,9 @@ func readTCPInfo(conn syscall.Conn) (info *unix.TCPInfo, err error) {
 	socket, err := conn.SyscallConn()
 	if err != nil {
 		return nil, err
+	}
+	if simulated, isSimulated := socket.(interface{ ReadTCPInfo() (*unix.TCPInfo, error) }); isSimulated {
+		return simulated.ReadTCPInfo()
 	}
 	if controlErr := socket.Control(func(descriptor uintptr) {
 		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)

@@ -38,22 +38,30 @@ type pauseDetector struct {
 	gapMutex sync.Mutex
 }
 
+// runningDetectors has a key for each *pauseDetector whose context has not ended.
+var runningDetectors sync.Map
+
+// The process subscribes to SIGCONT once, because a testing/synctest bubble must not call package signal.
+func init() {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGCONT)
+	go func() {
+		for range signals {
+			for key := range runningDetectors.Range {
+				d := key.(*pauseDetector)
+				d.continuedAt.Store(int64(d.readClock()))
+			}
+		}
+	}()
+}
+
 // startPauseDetector returns a detector that observes readClock until ctx ends.
 func startPauseDetector(ctx context.Context, readClock func() time.Duration) *pauseDetector {
 	d := &pauseDetector{readClock: readClock}
 	d.observedAt.Store(int64(readClock()))
 	d.startPeriod()
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, syscall.SIGCONT)
-	context.AfterFunc(ctx, func() {
-		signal.Stop(signals)
-		close(signals)
-	})
-	go func() {
-		for range signals {
-			d.continuedAt.Store(int64(readClock()))
-		}
-	}()
+	runningDetectors.Store(d, nil)
+	context.AfterFunc(ctx, func() { runningDetectors.Delete(d) })
 	go func() {
 		for ; ctx.Err() == nil; time.Sleep(observationInterval) {
 			d.getPeriod()

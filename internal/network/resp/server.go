@@ -168,7 +168,7 @@ func (s *Server) ServeClusterClients(listener net.Listener) error {
 func (s *Server) servePort(listener net.Listener, port portKind) error {
 	limited := s.sockets.LimitListener(listener)
 	defer context.AfterFunc(s.readCtx, func() { _ = limited.Close() })()
-	return s.endpoint.AcceptConns(&periodListener{Listener: limited, socket: listener.(*net.TCPListener), server: s, pauses: s.pauses},
+	return s.endpoint.AcceptConns(&periodListener{Listener: limited, socket: listener.(tcpListener), server: s, pauses: s.pauses},
 		func(socket net.Conn) { s.handleSocket(socket, port) })
 }
 

@@ -2,9 +2,7 @@ package router
 
 import (
 	"context"
-	"errors"
 	"net"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +12,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
 	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -38,24 +37,6 @@ func captureRequests(node *routertest.Node, response *wire.Response) <-chan wire
 		return new(*response)
 	})
 	return requests
-}
-
-// submitUntilSent returns the first attempt and the outcome of a write with a short timeout. It repeats submit if a stall
-// has used up that timeout before an attempt was sent.
-func submitUntilSent(t *testing.T, requests <-chan wire.Request, submit func() <-chan error) (wire.Request, <-chan error) {
-	for deadline := time.Now().Add(routertest.Timeout); time.Now().Before(deadline); {
-		outcome := submit()
-		routertest.WaitUntil(t, func() bool { return len(requests) > 0 || len(outcome) > 0 })
-		if len(requests) > 0 {
-			return <-requests, outcome
-		} else if err := <-outcome; !errors.Is(err, ErrTryAgain) {
-			ended := make(chan error, 1)
-			ended <- err
-			return routertest.Receive(t, requests), ended
-		}
-	}
-	require.FailNow(t, "no attempt was sent")
-	panic("unreachable")
 }
 
 func TestDeadlineHasPassedOnTheSlowestNodeClockAtExpiry(t *testing.T) {
@@ -99,29 +80,24 @@ func TestIncident56UnknownFollowsTheDeadlineOnEveryPath(t *testing.T) {
 		"status unknown":   {requestTimeout: timeout, response: &wire.Response{Status: wire.StatusUnknown}},
 		"undefined status": {requestTimeout: timeout, response: &wire.Response{Status: 200}},
 	} {
-		t.Run(name, func(t *testing.T) {
+		sockettest.RunSubtest(t, name, func(t *testing.T) {
 			cluster, router := startRouter(t)
 			requests := captureRequests(cluster.Nodes[0], path.response)
 			ctx, cancel := context.WithCancel(t.Context())
+			if path.contextTimeout != 0 {
+				ctx, cancel = context.WithTimeout(ctx, path.contextTimeout)
+			}
 			defer cancel()
 			request := newSet(cluster.FindKey(0))
 			request.Timeout = path.requestTimeout
 			var endTime time.Duration
-			first, outcome := submitUntilSent(t, requests, func() <-chan error {
-				outcome := make(chan error, 1)
-				go func() {
-					ctx, cancel := ctx, context.CancelFunc(func() {})
-					if path.contextTimeout != 0 {
-						ctx, cancel = context.WithTimeout(ctx, path.contextTimeout)
-					}
-					defer cancel()
-					_, err := router.Execute(ctx, request)
-					endTime = clock.Now()
-					outcome <- err
-				}()
-				return outcome
-			})
-			deadline := first.Deadline.Time
+			outcome := make(chan error, 1)
+			go func() {
+				_, err := router.Execute(ctx, request)
+				endTime = clock.Now()
+				outcome <- err
+			}()
+			deadline := routertest.Receive(t, requests).Deadline.Time
 			if path.stop != nil {
 				path.stop(environment{router, cancel})
 			}
@@ -139,18 +115,6 @@ func TestIncident56UnknownFollowsTheDeadlineOnEveryPath(t *testing.T) {
 	}
 }
 
-// restartTimeouts makes every pending call expire after timeout.
-func restartTimeouts(router *Router, timeout time.Duration) {
-	router.mutex.Lock()
-	defer router.mutex.Unlock()
-	now := clock.Now()
-	for _, element := range slices.Clone(router.timers) {
-		call := element.call
-		call.deadline, call.decreeDeadline = now+timeout, now+timeout
-		router.setWakeTime(call, min(call.wakeTime, call.deadline), now)
-	}
-}
-
 func TestRefusalOfRetryEndsTheWriteOnlyWithProofOfAbsence(t *testing.T) {
 	for name, test := range map[string]struct {
 		state    wire.RouteState
@@ -165,29 +129,30 @@ func TestRefusalOfRetryEndsTheWriteOnlyWithProofOfAbsence(t *testing.T) {
 		"absent, read-only": {wire.RouteReadOnly, wire.Response{Status: wire.StatusReadOnly, Finding: model.FindingAbsent}, 0, ErrReadOnly},
 		"receipt":           {wire.RouteReadOnly, wire.Response{Decree: 1}, 0, nil},
 	} {
-		t.Run(name, func(t *testing.T) {
+		sockettest.RunSubtest(t, name, func(t *testing.T) {
 			cluster, router := startRouter(t)
 			attempts, retries := captureRequests(cluster.Nodes[0], nil), captureRequests(cluster.Nodes[1], &test.response)
-			outcome := submitRequest(t, router, newSet(cluster.FindKey(0)))
+			request := newSet(cluster.FindKey(0))
+			request.Timeout = test.timeout
+			outcome := submitRequest(t, router, request)
 			first := routertest.Receive(t, attempts)
 			cluster.SetRoute(0, test.state, 1)
-			if test.state == wire.RouteUnavailable {
-				waitForRoute(t, router, 0, test.state)
-			} else {
+			require.ErrorIs(t, routertest.Receive(t, outcome), test.expected)
+			if test.state != wire.RouteUnavailable {
 				retry := routertest.Receive(t, retries)
 				require.Equal(t, first.Write, retry.Write)
 				require.Equal(t, &model.Retry{First: first.Deadline}, retry.Retry)
 				require.Equal(t, test.state == wire.RouteReadOnly, retry.Deadline == model.Deadline{})
 			}
-			if test.timeout != 0 {
-				restartTimeouts(router, test.timeout)
-			}
-			require.ErrorIs(t, routertest.Receive(t, outcome), test.expected)
 		})
 	}
 }
 
 func TestWriteInFlightOutlastsAnUnavailableRoute(t *testing.T) {
+	sockettest.Run(t, testWriteInFlightOutlastsAnUnavailableRoute)
+}
+
+func testWriteInFlightOutlastsAnUnavailableRoute(t *testing.T) {
 	cluster, router := startRouter(t)
 	key := cluster.FindKey(0)
 	loseResponses(cluster, cluster.Nodes[0])
@@ -202,6 +167,10 @@ func TestWriteInFlightOutlastsAnUnavailableRoute(t *testing.T) {
 }
 
 func TestStoppedWriteIsNotAttemptedAgain(t *testing.T) {
+	sockettest.Run(t, testStoppedWriteIsNotAttemptedAgain)
+}
+
+func testStoppedWriteIsNotAttemptedAgain(t *testing.T) {
 	cluster, router := startRouter(t)
 	key := cluster.FindKey(0)
 	attempts := captureRequests(cluster.Nodes[0], nil)
@@ -221,6 +190,10 @@ func TestStoppedWriteIsNotAttemptedAgain(t *testing.T) {
 }
 
 func TestLagReachesBackToTheOldestPendingWriteOfThePartition(t *testing.T) {
+	sockettest.Run(t, testLagReachesBackToTheOldestPendingWriteOfThePartition)
+}
+
+func testLagReachesBackToTheOldestPendingWriteOfThePartition(t *testing.T) {
 	cluster, router := startRouter(t)
 	key := cluster.FindKey(0)
 	require.NoError(t, executeRequest(t, router, newSet(key)))
@@ -234,6 +207,10 @@ func TestLagReachesBackToTheOldestPendingWriteOfThePartition(t *testing.T) {
 }
 
 func TestRouterAdoptsTheBallotOfThePrimary(t *testing.T) {
+	sockettest.Run(t, testRouterAdoptsTheBallotOfThePrimary)
+}
+
+func testRouterAdoptsTheBallotOfThePrimary(t *testing.T) {
 	cluster, router := startRouter(t)
 	cluster.Nodes[0].Intercept(func(request *wire.Request) *wire.Response {
 		if request.Deadline.Ballot != routertest.Ballot {
@@ -245,6 +222,10 @@ func TestRouterAdoptsTheBallotOfThePrimary(t *testing.T) {
 }
 
 func TestRequestPastItsDeadlineIsRefused(t *testing.T) {
+	sockettest.Run(t, testRequestPastItsDeadlineIsRefused)
+}
+
+func testRequestPastItsDeadlineIsRefused(t *testing.T) {
 	cluster, router := startRouter(t)
 	request := newSet(cluster.FindKey(0))
 	request.Deadline = clock.Now()
@@ -253,6 +234,10 @@ func TestRequestPastItsDeadlineIsRefused(t *testing.T) {
 }
 
 func TestWriteToSilentNodeIsNotSent(t *testing.T) {
+	sockettest.Run(t, testWriteToSilentNodeIsNotSent)
+}
+
+func testWriteToSilentNodeIsNotSent(t *testing.T) {
 	cluster := routertest.Start(t, 6)
 	router := newRouter(t, cluster, testConfig)
 	var isSilent atomic.Bool
@@ -279,6 +264,10 @@ func TestWriteToSilentNodeIsNotSent(t *testing.T) {
 }
 
 func TestLateWriteLengthensTheDeadlinesOfItsNode(t *testing.T) {
+	sockettest.Run(t, testLateWriteLengthensTheDeadlinesOfItsNode)
+}
+
+func testLateWriteLengthensTheDeadlinesOfItsNode(t *testing.T) {
 	cluster, router := startRouter(t)
 	cluster.Nodes[0].Intercept(func(request *wire.Request) *wire.Response {
 		if time.Duration(request.Deadline.Time)-clock.Now() <= AttemptDuration {
@@ -293,6 +282,10 @@ func TestLateWriteLengthensTheDeadlinesOfItsNode(t *testing.T) {
 }
 
 func TestRefusalForADisputedTimeIsNotRetried(t *testing.T) {
+	sockettest.Run(t, testRefusalForADisputedTimeIsNotRetried)
+}
+
+func testRefusalForADisputedTimeIsNotRetried(t *testing.T) {
 	cluster, router := startRouter(t)
 	requests := captureRequests(cluster.Nodes[0], &wire.Response{Status: wire.StatusTryAgain, Detail: wire.DisputedTimeDetail})
 	outcome := submitRequest(t, router, newGet(cluster.FindKey(0)))

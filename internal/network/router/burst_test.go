@@ -7,11 +7,15 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestOnlyTheReopeningOfManyPartitionsStartsABurst(t *testing.T) {
-	t.Parallel()
+	sockettest.Run(t, testOnlyTheReopeningOfManyPartitionsStartsABurst)
+}
+
+func testOnlyTheReopeningOfManyPartitionsStartsABurst(t *testing.T) {
 	cluster := routertest.Start(t, burstPartitionCount)
 	router := newRouter(t, cluster, testConfig)
 	require.NoError(t, router.WaitForRoutes(t.Context()))

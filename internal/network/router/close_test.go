@@ -10,15 +10,20 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestCloseEndsOtherCallsBeforeASentWrite(t *testing.T) {
+	sockettest.Run(t, testCloseEndsOtherCallsBeforeASentWrite)
+}
+
+func testCloseEndsOtherCallsBeforeASentWrite(t *testing.T) {
 	cluster := routertest.Start(t, 2)
 	cluster.SetRoute(1, wire.RouteReconfiguring, 0)
 	router := New(cluster.Config, &transport.Endpoint{ClusterID: cluster.Config.ID},
-		Config{Timeout: 2 * routertest.Timeout, MaxPendingRequests: 16, MaxPendingBytes: 16 * model.MaxValueSize})
+		Config{Timeout: 2 * routertest.SimulatedTimeout, MaxPendingRequests: 16, MaxPendingBytes: 16 * model.MaxValueSize})
 	cluster.Nodes[0].IgnoreRequests()
 	write, err := router.Submit(newSet(cluster.FindKey(0)), func(*wire.Response, error) {})
 	require.NoError(t, err)
@@ -42,7 +47,7 @@ func startBlockedCallback(t *testing.T, response *wire.Response) (router *Router
 	cluster := routertest.Start(t, 1)
 	cluster.Nodes[0].Intercept(func(*wire.Request) *wire.Response { return response })
 	router = New(cluster.Config, &transport.Endpoint{ClusterID: cluster.Config.ID},
-		Config{Timeout: routertest.Timeout, MaxPendingRequests: 16, MaxPendingBytes: 16 * model.MaxValueSize})
+		Config{Timeout: routertest.SimulatedTimeout, MaxPendingRequests: 16, MaxPendingBytes: 16 * model.MaxValueSize})
 	started, released, hasReturned := make(chan struct{}), make(chan struct{}), new(atomic.Bool)
 	_, err := router.Submit(newSet(cluster.FindKey(0)), func(*wire.Response, error) {
 		close(started)
@@ -56,7 +61,7 @@ func startBlockedCallback(t *testing.T, response *wire.Response) (router *Router
 
 func TestCloseWaitsForRunningCallbacks(t *testing.T) {
 	for name, response := range map[string]*wire.Response{"success": {Ballot: 1, Decree: 1}, "failure": {Status: wire.StatusInvalid}} {
-		t.Run(name, func(t *testing.T) {
+		sockettest.RunSubtest(t, name, func(t *testing.T) {
 			router, release, hasReturned := startBlockedCallback(t, response)
 			context.AfterFunc(router.ctx, func() { time.AfterFunc(50*time.Millisecond, release) })
 			router.Close()
@@ -66,7 +71,10 @@ func TestCloseWaitsForRunningCallbacks(t *testing.T) {
 }
 
 func TestBlockedCallbackDoesNotHangClose(t *testing.T) {
-	t.Parallel()
+	sockettest.Run(t, testBlockedCallbackDoesNotHangClose)
+}
+
+func testBlockedCallbackDoesNotHangClose(t *testing.T) {
 	router, release, _ := startBlockedCallback(t, &wire.Response{Ballot: 1, Decree: 1})
 	defer release()
 	router.Close()

@@ -11,11 +11,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // Each write has its own key, so the nodes can count how often it was applied.
 func TestOutcomesMatchAppliedWritesUnderRandomFaults(t *testing.T) {
+	sockettest.Run(t, testOutcomesMatchAppliedWritesUnderRandomFaults)
+}
+
+func testOutcomesMatchAppliedWritesUnderRandomFaults(t *testing.T) {
 	cluster, router := startRouter(t)
 	var mutex sync.Mutex
 	random := rand.New(rand.NewPCG(1, 2))

@@ -7,10 +7,15 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 )
 
 func TestCallsFromBeforeTheFirstRoutesFollowTheStoredKeyHash(t *testing.T) {
+	sockettest.Run(t, testCallsFromBeforeTheFirstRoutesFollowTheStoredKeyHash)
+}
+
+func testCallsFromBeforeTheFirstRoutesFollowTheStoredKeyHash(t *testing.T) {
 	cluster := routertest.Start(t, 6)
 	cluster.SetLeader("")
 	edited := *cluster.Config

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -21,7 +22,7 @@ func TestUndeliverableRequestIsUnavailableWithoutALeader(t *testing.T) {
 		"silent node":    func(cluster *routertest.Cluster) { cluster.Nodes[0].Freeze() },
 		"restarted node": func(cluster *routertest.Cluster) { cluster.Nodes[0].Intercept(refuse) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		sockettest.RunSubtest(t, name, func(t *testing.T) {
 			cluster, router := startRouter(t)
 			loseServer(cluster)
 			cluster.SetRoute(5, wire.RouteUnavailable, 0)
@@ -38,6 +39,10 @@ func TestUndeliverableRequestIsUnavailableWithoutALeader(t *testing.T) {
 }
 
 func TestSentWriteIsNeverUnavailableWithoutALeader(t *testing.T) {
+	sockettest.Run(t, testSentWriteIsNeverUnavailableWithoutALeader)
+}
+
+func testSentWriteIsNeverUnavailableWithoutALeader(t *testing.T) {
 	cluster, router := startRouter(t)
 	cluster.Nodes[0].Freeze()
 	outcome := submitRequest(t, router, newSet(cluster.FindKey(0)))
@@ -49,6 +54,10 @@ func TestSentWriteIsNeverUnavailableWithoutALeader(t *testing.T) {
 }
 
 func TestRequestOutlastsASlowElection(t *testing.T) {
+	sockettest.Run(t, testRequestOutlastsASlowElection)
+}
+
+func testRequestOutlastsASlowElection(t *testing.T) {
 	cluster, router := startRouter(t)
 	electedAt := time.Now().Add(leaderlessTimeout + 500*time.Millisecond)
 	cluster.Nodes[0].Intercept(func(request *wire.Request) *wire.Response {
@@ -63,12 +72,17 @@ func TestRequestOutlastsASlowElection(t *testing.T) {
 
 // A primary at its decree limit refuses each attempt only after that has expired.
 func TestRefusedWriteWithoutALeaderGetsNoLateAttempt(t *testing.T) {
+	sockettest.Run(t, testRefusedWriteWithoutALeaderGetsNoLateAttempt)
+}
+
+func testRefusedWriteWithoutALeaderGetsNoLateAttempt(t *testing.T) {
 	cluster, router := startRouter(t)
 	var isRefused atomic.Bool
 	cluster.Nodes[0].Intercept(func(request *wire.Request) *wire.Response {
 		if isRefused.Swap(true) {
 			return nil
 		}
+		time.Sleep(time.Millisecond) // Less than maxRefusalDelay of the timeout is then left.
 		return &wire.Response{ID: request.ID, Status: wire.StatusTryAgain}
 	})
 	cluster.SetLeader("")
@@ -76,15 +90,19 @@ func TestRefusedWriteWithoutALeaderGetsNoLateAttempt(t *testing.T) {
 		router.mutex.Lock()
 		defer router.mutex.Unlock()
 		return router.isLeaderless()
-	}, routertest.Timeout, probeInterval)
+	}, routertest.SimulatedTimeout, probeInterval)
 	request := newSet(cluster.FindKey(0))
 	request.Timeout = 2 * AttemptDuration
 	startedAt := time.Now()
 	require.ErrorIs(t, executeRequest(t, router, request), ErrUnavailable)
-	require.Greater(t, time.Since(startedAt), AttemptDuration, "the write waits for a new route until its timeout")
+	require.Equal(t, request.Timeout, time.Since(startedAt), "the write waits for a new route until its timeout")
 }
 
 func TestPauseOfTheProcessIsNoSignOfAMissingLeader(t *testing.T) {
+	sockettest.Run(t, testPauseOfTheProcessIsNoSignOfAMissingLeader)
+}
+
+func testPauseOfTheProcessIsNoSignOfAMissingLeader(t *testing.T) {
 	cluster, router := startRouter(t)
 	cluster.SetRoute(0, wire.RouteReconfiguring, 0)
 	waitForRoute(t, router, 0, wire.RouteReconfiguring)

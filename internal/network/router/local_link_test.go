@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -33,6 +34,10 @@ func (n *queuedNode) echoKeys(t *testing.T) int {
 }
 
 func TestCorkedRequestsReachTheLocalNodeTogetherAndWithoutASocket(t *testing.T) {
+	sockettest.Run(t, testCorkedRequestsReachTheLocalNodeTogetherAndWithoutASocket)
+}
+
+func testCorkedRequestsReachTheLocalNodeTogetherAndWithoutASocket(t *testing.T) {
 	cluster, node := routertest.Start(t, 6), &queuedNode{batches: make(chan *wire.RequestBatch, 100)}
 	cluster.Nodes[0].Stop()
 	router := New(cluster.Config, &transport.Endpoint{ClusterID: cluster.Config.ID, Name: "n0"}, testConfig)

@@ -6,10 +6,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestRefusedWritesAreReportedToTheLoneReader(t *testing.T) {
+	sockettest.Run(t, testRefusedWritesAreReportedToTheLoneReader)
+}
+
+func testRefusedWritesAreReportedToTheLoneReader(t *testing.T) {
 	cluster, router := startRouter(t)
 	cluster.SetRoute(1, wire.RouteReadOnly, 2)
 	waitForRoute(t, router, 1, wire.RouteReadOnly)

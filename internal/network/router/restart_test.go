@@ -6,9 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 func TestNewRunOfANodeEndsTheSilentConnectionToIt(t *testing.T) {
+	sockettest.Run(t, testNewRunOfANodeEndsTheSilentConnectionToIt)
+}
+
+func testNewRunOfANodeEndsTheSilentConnectionToIt(t *testing.T) {
 	cluster, router := startRouter(t)
 	node := cluster.Nodes[0]
 	node.IgnoreRequests()

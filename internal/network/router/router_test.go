@@ -14,13 +14,14 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 const shortTimeout = 50 * time.Millisecond
 
-// testConfig has a timeout beyond routertest.Timeout, so that no test passes by waiting for it.
+// testConfig has a timeout beyond routertest.SimulatedTimeout, so that no test passes by waiting for it.
 var testConfig = Config{Timeout: time.Hour, MaxPendingRequests: 1 << 18, MaxPendingBytes: 1 << 30}
 
 func newRouter(t *testing.T, cluster *routertest.Cluster, limits Config) *Router {
@@ -30,7 +31,6 @@ func newRouter(t *testing.T, cluster *routertest.Cluster, limits Config) *Router
 }
 
 func startRouter(t *testing.T) (*routertest.Cluster, *Router) {
-	t.Parallel()
 	cluster := routertest.Start(t, 6)
 	router := newRouter(t, cluster, testConfig)
 	require.NoError(t, router.WaitForRoutes(t.Context()))
@@ -56,7 +56,7 @@ func submitRequest(t *testing.T, router *Router, request Request) <-chan error {
 }
 
 func executeRequest(t *testing.T, router *Router, request Request) error {
-	ctx, cancel := context.WithTimeout(t.Context(), routertest.Timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), routertest.SimulatedTimeout)
 	defer cancel()
 	_, err := router.Execute(ctx, request)
 	require.NoError(t, ctx.Err())
@@ -84,14 +84,22 @@ func requireNoPendingCalls(t *testing.T, router *Router) {
 }
 
 func TestRouterStartsAtFirstRequest(t *testing.T) {
+	sockettest.Run(t, testRouterStartsAtFirstRequest)
+}
+
+func testRouterStartsAtFirstRequest(t *testing.T) {
 	cluster := routertest.Start(t, 6)
 	router := newRouter(t, cluster, testConfig)
 	require.Nil(t, router.routes)
 	require.NoError(t, executeRequest(t, router, newSet(cluster.FindKey(1))))
-	require.EqualValues(t, 1, cluster.Nodes[1].CountTimelyRequests())
+	require.EqualValues(t, 1, cluster.Nodes[1].RequestCount.Load())
 }
 
 func TestFinalStatusIsNotRetried(t *testing.T) {
+	sockettest.Run(t, testFinalStatusIsNotRetried)
+}
+
+func testFinalStatusIsNotRetried(t *testing.T) {
 	cluster, router := startRouter(t)
 	for status, expected := range map[wire.Status]error{
 		wire.StatusUnavailable: ErrUnavailable, wire.StatusReadOnly: ErrReadOnly, wire.StatusDamaged: ErrDamaged,
@@ -106,6 +114,10 @@ func TestFinalStatusIsNotRetried(t *testing.T) {
 }
 
 func TestTimeoutOfARetryKeepsThePreviousCause(t *testing.T) {
+	sockettest.Run(t, testTimeoutOfARetryKeepsThePreviousCause)
+}
+
+func testTimeoutOfARetryKeepsThePreviousCause(t *testing.T) {
 	cluster, router := startRouter(t)
 	var attemptCount atomic.Int64
 	cluster.Nodes[0].Intercept(func(*wire.Request) *wire.Response {
@@ -123,6 +135,10 @@ func TestTimeoutOfARetryKeepsThePreviousCause(t *testing.T) {
 }
 
 func TestRefusedWriteIsRetriedUntilAppliedOnce(t *testing.T) {
+	sockettest.Run(t, testRefusedWriteIsRetriedUntilAppliedOnce)
+}
+
+func testRefusedWriteIsRetriedUntilAppliedOnce(t *testing.T) {
 	cluster, router := startRouter(t)
 	node := cluster.Nodes[0]
 	node.Intercept(func(request *wire.Request) *wire.Response {
@@ -138,6 +154,10 @@ func TestRefusedWriteIsRetriedUntilAppliedOnce(t *testing.T) {
 }
 
 func TestRouteStatesRefuseRequestsAtOnce(t *testing.T) {
+	sockettest.Run(t, testRouteStatesRefuseRequestsAtOnce)
+}
+
+func testRouteStatesRefuseRequestsAtOnce(t *testing.T) {
 	cluster, router := startRouter(t)
 	cluster.SetRoute(0, wire.RouteUnavailable, 0)
 	cluster.SetRoute(1, wire.RouteReadOnly, 2)
@@ -151,6 +171,10 @@ func TestRouteStatesRefuseRequestsAtOnce(t *testing.T) {
 }
 
 func TestRouteChangeDecidesWaitingWrites(t *testing.T) {
+	sockettest.Run(t, testRouteChangeDecidesWaitingWrites)
+}
+
+func testRouteChangeDecidesWaitingWrites(t *testing.T) {
 	cluster, router := startRouter(t)
 	for state, expected := range map[wire.RouteState]error{
 		wire.RouteWritable: nil, wire.RouteReadOnly: ErrReadOnly, wire.RouteUnavailable: ErrUnavailable,
@@ -165,6 +189,10 @@ func TestRouteChangeDecidesWaitingWrites(t *testing.T) {
 }
 
 func TestUnsentWriteSurvivesDialFailures(t *testing.T) {
+	sockettest.Run(t, testUnsentWriteSurvivesDialFailures)
+}
+
+func testUnsentWriteSurvivesDialFailures(t *testing.T) {
 	cluster, router := startRouter(t)
 	cluster.Nodes[0].Stop()
 	require.ErrorIs(t, executeRequest(t, router, withTimeout(newSet(cluster.FindKey(0)))), ErrTryAgain)
@@ -176,6 +204,10 @@ func TestUnsentWriteSurvivesDialFailures(t *testing.T) {
 }
 
 func TestLostConnectionRetriesWritesAndReads(t *testing.T) {
+	sockettest.Run(t, testLostConnectionRetriesWritesAndReads)
+}
+
+func testLostConnectionRetriesWritesAndReads(t *testing.T) {
 	cluster, router := startRouter(t)
 	node, key := cluster.Nodes[0], cluster.FindKey(0)
 	loseResponses(cluster, node)
@@ -186,12 +218,16 @@ func TestLostConnectionRetriesWritesAndReads(t *testing.T) {
 	node.Start()
 	require.NoError(t, routertest.Receive(t, write))
 	require.NoError(t, routertest.Receive(t, read))
-	require.EqualValues(t, 4, node.CountTimelyRequests())
+	require.EqualValues(t, 4, node.RequestCount.Load())
 	require.Equal(t, 1, cluster.GetApplyCount(key))
 	requireNoPendingCalls(t, router)
 }
 
 func TestFailoverFromFrozenNodeRetriesWritesAndReads(t *testing.T) {
+	sockettest.Run(t, testFailoverFromFrozenNodeRetriesWritesAndReads)
+}
+
+func testFailoverFromFrozenNodeRetriesWritesAndReads(t *testing.T) {
 	cluster, router := startRouter(t)
 	key := cluster.FindKey(0)
 	loseResponses(cluster, cluster.Nodes[0])
@@ -201,12 +237,16 @@ func TestFailoverFromFrozenNodeRetriesWritesAndReads(t *testing.T) {
 	cluster.SetRoute(0, wire.RouteWritable, 1)
 	require.NoError(t, routertest.Receive(t, read))
 	require.NoError(t, routertest.Receive(t, write))
-	require.EqualValues(t, 2, cluster.Nodes[1].CountTimelyRequests())
+	require.EqualValues(t, 2, cluster.Nodes[1].RequestCount.Load())
 	require.Equal(t, 1, cluster.GetApplyCount(key))
 	requireNoPendingCalls(t, router)
 }
 
 func TestTimeoutCancellationAndCloseTellSentFromUnsent(t *testing.T) {
+	sockettest.Run(t, testTimeoutCancellationAndCloseTellSentFromUnsent)
+}
+
+func testTimeoutCancellationAndCloseTellSentFromUnsent(t *testing.T) {
 	cluster, router := startRouter(t)
 	node, sentKey, unsentKey := cluster.Nodes[0], cluster.FindKey(0), cluster.FindKey(1)
 	require.NoError(t, executeRequest(t, router, newGet(sentKey)))
@@ -216,10 +256,9 @@ func TestTimeoutCancellationAndCloseTellSentFromUnsent(t *testing.T) {
 
 	require.ErrorIs(t, executeRequest(t, router, withTimeout(newSet(unsentKey))), ErrTryAgain)
 	require.ErrorIs(t, executeRequest(t, router, withTimeout(newGet(sentKey))), ErrTryAgain)
-	attempts, request := captureRequests(node, nil), newSet(sentKey)
+	request := newSet(sentKey)
 	request.Timeout = time.Second
-	_, outcome := submitUntilSent(t, attempts, func() <-chan error { return submitRequest(t, router, request) })
-	require.ErrorIs(t, routertest.Receive(t, outcome), ErrUnknown)
+	require.ErrorIs(t, executeRequest(t, router, request), ErrUnknown)
 
 	ctx, cancel := context.WithCancel(t.Context())
 	node.Intercept(func(*wire.Request) *wire.Response { cancel(); return nil })
@@ -260,6 +299,10 @@ func interceptWrites(router *Router, node string, write func(conn net.Conn, data
 }
 
 func TestPartlyWrittenBatchIsRetried(t *testing.T) {
+	sockettest.Run(t, testPartlyWrittenBatchIsRetried)
+}
+
+func testPartlyWrittenBatchIsRetried(t *testing.T) {
 	cluster := routertest.Start(t, 6)
 	router := newRouter(t, cluster, testConfig)
 	var writeCount atomic.Int64
@@ -271,10 +314,14 @@ func TestPartlyWrittenBatchIsRetried(t *testing.T) {
 		return count, errors.Join(errors.New("injected error"), conn.Close())
 	})
 	require.NoError(t, executeRequest(t, router, newSet(cluster.FindKey(0))))
-	require.EqualValues(t, 1, cluster.Nodes[0].CountTimelyRequests())
+	require.EqualValues(t, 1, cluster.Nodes[0].RequestCount.Load())
 }
 
 func TestWriteBehindStalledSocketMovesToNewPrimary(t *testing.T) {
+	sockettest.Run(t, testWriteBehindStalledSocketMovesToNewPrimary)
+}
+
+func testWriteBehindStalledSocketMovesToNewPrimary(t *testing.T) {
 	cluster := routertest.Start(t, 6)
 	router := newRouter(t, cluster, testConfig)
 	stalled := make(chan struct{})
@@ -294,6 +341,10 @@ func TestWriteBehindStalledSocketMovesToNewPrimary(t *testing.T) {
 }
 
 func TestWaitingCallsLeaveCapacityForHealthyPartitions(t *testing.T) {
+	sockettest.Run(t, testWaitingCallsLeaveCapacityForHealthyPartitions)
+}
+
+func testWaitingCallsLeaveCapacityForHealthyPartitions(t *testing.T) {
 	for _, limits := range []Config{
 		{Timeout: time.Hour, MaxPendingRequests: 20, MaxPendingBytes: 1 << 30},
 		{Timeout: time.Hour, MaxPendingRequests: 1 << 30, MaxPendingBytes: 20 * 1000},
@@ -314,6 +365,10 @@ func TestWaitingCallsLeaveCapacityForHealthyPartitions(t *testing.T) {
 }
 
 func TestReplyChangesNodeAddress(t *testing.T) {
+	sockettest.Run(t, testReplyChangesNodeAddress)
+}
+
+func testReplyChangesNodeAddress(t *testing.T) {
 	cluster, router := startRouter(t)
 	address := wire.NodeAddress{Node: 900, Name: "n2", Address: cluster.Config.Nodes[2].Address}
 	cluster.SetRoutes([]wire.Route{{Partition: 0, State: wire.RouteReadOnly, Node: 900}}, address)
@@ -323,6 +378,10 @@ func TestReplyChangesNodeAddress(t *testing.T) {
 }
 
 func TestMassRouteChangeCompletesEveryWaitingWrite(t *testing.T) {
+	sockettest.Run(t, testMassRouteChangeCompletesEveryWaitingWrite)
+}
+
+func testMassRouteChangeCompletesEveryWaitingWrite(t *testing.T) {
 	const partitionCount, requestCount = 48_000, 100_000
 	cluster := routertest.Start(t, partitionCount)
 	routes := make([]wire.Route, partitionCount)
@@ -344,9 +403,7 @@ func TestMassRouteChangeCompletesEveryWaitingWrite(t *testing.T) {
 	for index := range routes {
 		routes[index].State, routes[index].Node = wire.RouteWritable, model.NodeID(index%3)
 	}
-	start := time.Now()
 	cluster.SetRoutes(routes)
 	routertest.WaitUntil(t, func() bool { return successCount.Load() == requestCount })
-	t.Logf("%d routes and %d writes took %v", partitionCount, requestCount, time.Since(start))
 	requireNoPendingCalls(t, router)
 }

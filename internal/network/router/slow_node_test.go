@@ -6,10 +6,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
 )
 
 func TestNodeThatDelaysAReadIsProbedWithoutALeader(t *testing.T) {
+	sockettest.Run(t, testNodeThatDelaysAReadIsProbedWithoutALeader)
+}
+
+func testNodeThatDelaysAReadIsProbedWithoutALeader(t *testing.T) {
 	cluster, router := startRouter(t)
 	cluster.Nodes[0].IgnoreRequests()
 	submitRequest(t, router, newGet(cluster.FindKey(0)))

@@ -7,11 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestSearchForALeaderReusesItsConnections(t *testing.T) {
-	t.Parallel()
+	sockettest.Run(t, testSearchForALeaderReusesItsConnections)
+}
+
+func testSearchForALeaderReusesItsConnections(t *testing.T) {
 	cluster := routertest.Start(t, 6)
 	cluster.SetLeader("")
 	newRouter(t, cluster, testConfig).Start()
@@ -22,6 +26,10 @@ func TestSearchForALeaderReusesItsConnections(t *testing.T) {
 }
 
 func TestFollowerThatStillNamesALostLeaderIsNotDialed(t *testing.T) {
+	sockettest.Run(t, testFollowerThatStillNamesALostLeaderIsNotDialed)
+}
+
+func testFollowerThatStillNamesALostLeaderIsNotDialed(t *testing.T) {
 	_, router := startRouter(t)
 	longAgo, recently, redirect := time.Now().Add(-time.Hour), time.Now().Add(time.Hour), &wire.Redirect{Leader: "m0"}
 	s := &subscription{router: router, searchStart: longAgo, leaderRepliedAt: recently}

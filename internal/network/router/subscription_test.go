@@ -3,12 +3,14 @@ package router
 import (
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -24,6 +26,10 @@ func waitForSubscribers(t *testing.T, cluster *routertest.Cluster, expected [3]i
 }
 
 func TestSubscriptionFollowsLeader(t *testing.T) {
+	sockettest.Run(t, testSubscriptionFollowsLeader)
+}
+
+func testSubscriptionFollowsLeader(t *testing.T) {
 	cluster, router := startRouter(t)
 	waitForSubscribers(t, cluster, [3]int{1, 0, 0})
 	cluster.SetLeader("m2")
@@ -33,6 +39,10 @@ func TestSubscriptionFollowsLeader(t *testing.T) {
 }
 
 func TestSubscriptionLeavesSilentLeader(t *testing.T) {
+	sockettest.Run(t, testSubscriptionLeavesSilentLeader)
+}
+
+func testSubscriptionLeavesSilentLeader(t *testing.T) {
 	cluster, router := startRouter(t)
 	cluster.Members[0].Freeze()
 	cluster.SetLeader("m1")
@@ -41,7 +51,10 @@ func TestSubscriptionLeavesSilentLeader(t *testing.T) {
 }
 
 func TestIdleRouterKeepsASilentStreamUntilARequest(t *testing.T) {
-	t.Parallel()
+	sockettest.Run(t, testIdleRouterKeepsASilentStreamUntilARequest)
+}
+
+func testIdleRouterKeepsASilentStreamUntilARequest(t *testing.T) {
 	router := &Router{lastSubmitTime: clock.Now() - idleTimeout}
 	silent := &subscription{router: router, source: &routeStream{leaderOnly: true, ctx: t.Context()}}
 	var isSuspected atomic.Bool
@@ -51,13 +64,18 @@ func TestIdleRouterKeepsASilentStreamUntilARequest(t *testing.T) {
 	}()
 	require.Never(t, isSuspected.Load, idleProbeInterval, probeInterval)
 	router.mutex.Lock()
-	router.lastSubmitTime = clock.Now() + time.Hour // However slow the test is, the Router does not become idle again.
+	router.lastSubmitTime = clock.Now()
 	router.mutex.Unlock()
-	routertest.WaitUntil(t, isSuspected.Load)
+	time.Sleep(idleProbeInterval)
+	synctest.Wait()
+	require.True(t, isSuspected.Load())
 }
 
 func TestIdleRouterFollowsLeader(t *testing.T) {
-	t.Parallel()
+	sockettest.Run(t, testIdleRouterFollowsLeader)
+}
+
+func testIdleRouterFollowsLeader(t *testing.T) {
 	cluster := routertest.Start(t, 6)
 	router := newRouter(t, cluster, testConfig)
 	router.Start()
@@ -70,6 +88,10 @@ func TestIdleRouterFollowsLeader(t *testing.T) {
 }
 
 func TestFirstRoutesComeFromFollowerWithoutLeader(t *testing.T) {
+	sockettest.Run(t, testFirstRoutesComeFromFollowerWithoutLeader)
+}
+
+func testFirstRoutesComeFromFollowerWithoutLeader(t *testing.T) {
 	cluster := routertest.Start(t, 6)
 	cluster.SetLeader("")
 	cluster.Members[1].Stop()
@@ -83,6 +105,10 @@ func TestFirstRoutesComeFromFollowerWithoutLeader(t *testing.T) {
 }
 
 func TestFollowerSuppliesRoutesOfUnreachableLeader(t *testing.T) {
+	sockettest.Run(t, testFollowerSuppliesRoutesOfUnreachableLeader)
+}
+
+func testFollowerSuppliesRoutesOfUnreachableLeader(t *testing.T) {
 	cluster, router := startRouter(t)
 	cluster.Members[0].Stop()
 	routertest.WaitUntil(t, func() bool {
@@ -94,6 +120,10 @@ func TestFollowerSuppliesRoutesOfUnreachableLeader(t *testing.T) {
 }
 
 func TestSubscriptionLeavesIsolatedFollower(t *testing.T) {
+	sockettest.Run(t, testSubscriptionLeavesIsolatedFollower)
+}
+
+func testSubscriptionLeavesIsolatedFollower(t *testing.T) {
 	cluster, router := startRouter(t)
 	cluster.Members[2].Stop()
 	cluster.Members[0].Stop()
@@ -110,8 +140,13 @@ func TestSubscriptionLeavesIsolatedFollower(t *testing.T) {
 
 // A removed member that restarts on an empty data directory may lead a group of its own.
 func TestSubscriptionPrefersAListedMemberToAnUnlistedLeader(t *testing.T) {
+	sockettest.Run(t, testSubscriptionPrefersAListedMemberToAnUnlistedLeader)
+}
+
+func testSubscriptionPrefersAListedMemberToAnUnlistedLeader(t *testing.T) {
 	cluster, router := startRouter(t)
 	waitForSubscribers(t, cluster, [3]int{1, 0, 0})
+	cluster.Members[2].Stop() // It would be unlisted too, and as good a source as the leader.
 	router.subscription.directory.UpdateList(&model.MemberList{Index: 9, Members: cluster.Config.Metas[1:2]})
 	waitForSubscribers(t, cluster, [3]int{0, 1, 0})
 	cluster.Members[1].Stop()
@@ -121,6 +156,10 @@ func TestSubscriptionPrefersAListedMemberToAnUnlistedLeader(t *testing.T) {
 }
 
 func TestCachedRoutesOutliveLeaderlessService(t *testing.T) {
+	sockettest.Run(t, testCachedRoutesOutliveLeaderlessService)
+}
+
+func testCachedRoutesOutliveLeaderlessService(t *testing.T) {
 	cluster, router := startRouter(t)
 	for _, member := range cluster.Members {
 		member.Stop()
@@ -143,6 +182,10 @@ func TestCachedRoutesOutliveLeaderlessService(t *testing.T) {
 }
 
 func TestInvalidRoutingReplyIsRefused(t *testing.T) {
+	sockettest.Run(t, testInvalidRoutingReplyIsRefused)
+}
+
+func testInvalidRoutingReplyIsRefused(t *testing.T) {
 	_, router := startRouter(t)
 	require.NoError(t, router.checkReply(&wire.RoutingReply{}))
 	require.ErrorContains(t, router.checkReply(&wire.RoutingReply{PartitionCount: 7}), "cluster file has 6")

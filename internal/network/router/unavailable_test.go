@@ -7,10 +7,15 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestIncident78WriteThatHasReleasedItsValueIsNotAttemptedAgain(t *testing.T) {
+	sockettest.Run(t, testIncident78WriteThatHasReleasedItsValueIsNotAttemptedAgain)
+}
+
+func testIncident78WriteThatHasReleasedItsValueIsNotAttemptedAgain(t *testing.T) {
 	cluster, router := startRouter(t)
 	request := newSet(cluster.FindKey(0))
 	request.Value = make([]byte, model.MaxValueSize)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -50,6 +51,10 @@ func fillWindow(t *testing.T, cluster *routertest.Cluster, router *Router) (outc
 }
 
 func TestOverloadBoundsCallsInFlightUntilTheyEnd(t *testing.T) {
+	sockettest.Run(t, testOverloadBoundsCallsInFlightUntilTheyEnd)
+}
+
+func testOverloadBoundsCallsInFlightUntilTheyEnd(t *testing.T) {
 	cluster, router := startRouter(t)
 	outcomes := fillWindow(t, cluster, router)
 	router.mutex.Lock()
@@ -69,10 +74,15 @@ func TestOverloadBoundsCallsInFlightUntilTheyEnd(t *testing.T) {
 }
 
 func TestBackloggedLinkRefusesOnlyCallsThatWouldWaitTooLong(t *testing.T) {
+	sockettest.Run(t, testBackloggedLinkRefusesOnlyCallsThatWouldWaitTooLong)
+}
+
+func testBackloggedLinkRefusesOnlyCallsThatWouldWaitTooLong(t *testing.T) {
 	cluster, router := startRouter(t)
 	fillWindow(t, cluster, router)
 	request := newSet(cluster.FindKey(0))
 	submitRequest(t, router, request)
+	time.Sleep(time.Millisecond)
 	request.Timeout = time.Nanosecond
 	_, err := router.Submit(request, func(*wire.Response, error) {})
 	require.ErrorIs(t, err, ErrTryAgain)
@@ -81,13 +91,15 @@ func TestBackloggedLinkRefusesOnlyCallsThatWouldWaitTooLong(t *testing.T) {
 }
 
 func TestWriteThatHasWaitedHalfItsTimeoutInAnOverloadIsNotSent(t *testing.T) {
+	sockettest.Run(t, testWriteThatHasWaitedHalfItsTimeoutInAnOverloadIsNotSent)
+}
+
+func testWriteThatHasWaitedHalfItsTimeoutInAnOverloadIsNotSent(t *testing.T) {
 	cluster, router := startRouter(t)
 	fillWindow(t, cluster, router)
 	key := cluster.FindKey(0)
 	outcome := submitRequest(t, router, newSet(key))
-	router.mutex.Lock()
-	router.routes[0].calls.tail.call.attemptsStart -= testConfig.Timeout
-	router.mutex.Unlock()
+	time.Sleep(testConfig.Timeout/2 + 1)
 	node := cluster.Nodes[0]
 	node.Stop()
 	node.Intercept(cluster.ApplyRequest)
@@ -99,6 +111,10 @@ func TestWriteThatHasWaitedHalfItsTimeoutInAnOverloadIsNotSent(t *testing.T) {
 }
 
 func TestOverloadedPartitionGetsTheTimeoutAndFewResends(t *testing.T) {
+	sockettest.Run(t, testOverloadedPartitionGetsTheTimeoutAndFewResends)
+}
+
+func testOverloadedPartitionGetsTheTimeoutAndFewResends(t *testing.T) {
 	cluster, router := startRouter(t)
 	routertest.WaitUntil(t, router.subscription.hasLeader) // If a follower has sent the first routes, those of the leader would end the back-off.
 	timeouts := make(chan time.Duration, 2)
@@ -112,6 +128,6 @@ func TestOverloadedPartitionGetsTheTimeoutAndFewResends(t *testing.T) {
 	request.Timeout = time.Hour
 	require.NoError(t, executeRequest(t, router, request))
 	first, second := <-timeouts, <-timeouts
-	require.InDelta(t, time.Hour, first, float64(time.Minute))
+	require.Equal(t, time.Hour, first)
 	require.GreaterOrEqual(t, first-second, maxOverloadBackoff)
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -17,6 +18,11 @@ type Conn struct {
 	network          *Network
 	local, remote    net.Addr
 	reading, writing direction
+	peer             *Conn
+	// writtenAt is when a write last began or continued, or when the connection opened.
+	writtenAt atomic.Pointer[time.Time]
+	// readByteCount counts the bytes that Read has returned.
+	readByteCount atomic.Uint64
 	// descriptorMutex is shared by the system calls, which never block. Close sets descriptor to -1.
 	descriptorMutex sync.RWMutex
 	descriptor      int
@@ -28,11 +34,42 @@ type direction struct {
 	events int16
 	// semaphore serializes the calls. A goroutine that waited for a mutex would stop the simulated clock.
 	semaphore chan struct{}
+	timeout
+}
 
+// timeout is a deadline that may change during a wait.
+type timeout struct {
 	mutex    sync.Mutex
 	deadline time.Time
-	// interrupt is closed and replaced when deadline changes or the connection closes.
+	// interrupt is closed and replaced by each setDeadline.
 	interrupt chan struct{}
+}
+
+func (t *timeout) getDeadline() (deadline time.Time, interrupt <-chan struct{}) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.interrupt == nil {
+		t.interrupt = make(chan struct{})
+	}
+	return t.deadline, t.interrupt
+}
+
+func (t *timeout) setDeadline(deadline time.Time) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.interrupt != nil {
+		close(t.interrupt)
+	}
+	t.deadline, t.interrupt = deadline, nil
+	return nil
+}
+
+// startTimer returns a channel that delivers at deadline, or never if that is zero.
+func startTimer(deadline time.Time) <-chan time.Time {
+	if deadline.IsZero() {
+		return nil
+	}
+	return time.After(time.Until(deadline))
 }
 
 // newConn requires n.mutex.
@@ -40,19 +77,12 @@ func (n *Network) newConn(descriptor int, local, remote net.Addr) *Conn {
 	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferSize) // The kernel clamps the value.
 	c := &Conn{
 		network: n, local: local, remote: remote, descriptor: descriptor,
-		reading: direction{name: "read", events: unix.POLLIN, semaphore: make(chan struct{}, 1), interrupt: make(chan struct{})},
-		writing: direction{name: "write", events: unix.POLLOUT, semaphore: make(chan struct{}, 1), interrupt: make(chan struct{})},
+		reading: direction{name: "read", events: unix.POLLIN, semaphore: make(chan struct{}, 1)},
+		writing: direction{name: "write", events: unix.POLLOUT, semaphore: make(chan struct{}, 1)},
 	}
+	c.writtenAt.Store(new(time.Now()))
 	n.openConns[c] = struct{}{}
 	return c
-}
-
-func (d *direction) setDeadline(deadline time.Time) error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	close(d.interrupt)
-	d.deadline, d.interrupt = deadline, make(chan struct{})
-	return nil
 }
 
 // useDescriptor calls use unless the connection is closed.
@@ -72,9 +102,7 @@ func (c *Conn) repeatUntilDone(d *direction, attempt func(descriptor uintptr) (i
 	d.semaphore <- struct{}{}
 	defer func() { <-d.semaphore }()
 	for {
-		d.mutex.Lock()
-		deadline, interrupt := d.deadline, d.interrupt
-		d.mutex.Unlock()
+		deadline, interrupt := d.getDeadline()
 		isExpired := !deadline.IsZero() && !time.Now().Before(deadline)
 		var isDone bool
 		var awaited uintptr
@@ -105,12 +133,14 @@ func (c *Conn) Read(buffer []byte) (count int, err error) {
 	if err == nil && count == 0 && len(buffer) > 0 {
 		return 0, io.EOF
 	}
+	c.readByteCount.Add(uint64(max(count, 0)))
 	return max(count, 0), c.wrapError(&c.reading, err)
 }
 
 // Write implements net.Conn.
 func (c *Conn) Write(data []byte) (writtenCount int, err error) {
 	if waitErr := c.repeatUntilDone(&c.writing, func(descriptor uintptr) bool {
+		c.writtenAt.Store(new(time.Now()))
 		var count int
 		count, err = unix.SendmsgN(int(descriptor), data[writtenCount:], nil, nil, unix.MSG_NOSIGNAL)
 		writtenCount += count

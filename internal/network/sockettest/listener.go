@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -22,6 +23,7 @@ type listener struct {
 	address *net.TCPAddr
 	// backlog is closed by Close.
 	backlog chan *Conn
+	timeout
 }
 
 // Listen listens on address, which ClaimAddress has received, until Close or the end of the test.
@@ -38,11 +40,24 @@ func (n *Network) Listen(address string) net.Listener {
 func (l *listener) Addr() net.Addr { return l.address }
 
 func (l *listener) Accept() (net.Conn, error) {
-	if conn, isOpen := <-l.backlog; isOpen {
-		return conn, nil
+	for {
+		deadline, interrupt := l.getDeadline()
+		err := net.ErrClosed
+		select {
+		case conn, isOpen := <-l.backlog:
+			if isOpen {
+				return conn, nil
+			}
+		case <-startTimer(deadline):
+			err = os.ErrDeadlineExceeded
+		case <-interrupt:
+			continue
+		}
+		return nil, &net.OpError{Op: "accept", Net: "tcp", Addr: l.address, Err: err}
 	}
-	return nil, &net.OpError{Op: "accept", Net: "tcp", Addr: l.address, Err: net.ErrClosed}
 }
+
+func (l *listener) SetDeadline(deadline time.Time) error { return l.setDeadline(deadline) }
 
 func (l *listener) Close() error {
 	n := l.network
@@ -87,6 +102,8 @@ func (n *Network) connect(ctx context.Context, remote *net.TCPAddr) (*Conn, erro
 	}
 	n.dialCount++
 	local := &net.TCPAddr{IP: remote.IP, Port: n.dialCount}
-	l.backlog <- n.newConn(descriptors[1], remote, local)
-	return n.newConn(descriptors[0], local, remote), nil
+	dialed, accepted := n.newConn(descriptors[0], local, remote), n.newConn(descriptors[1], remote, local)
+	dialed.peer, accepted.peer = accepted, dialed
+	l.backlog <- accepted
+	return dialed, nil
 }

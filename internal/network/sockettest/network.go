@@ -5,11 +5,12 @@
 // blocks on a channel of the bubble, not in Go's poller, and each operation wakes those whose descriptors have become ready.
 // Delivery therefore takes no time, and the clock advances only when no goroutine can continue.
 //
-// Unlike TCP, a connection has no TCP options, and the first write after the peer's Close fails.
+// Unlike TCP, a connection has no TCP options but an emulated TCP_INFO, and the first write after the peer's Close fails.
 package sockettest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -50,6 +51,7 @@ type Network struct {
 // t.Run and t.Parallel within test, and panics if a goroutine is left.
 func Run(t *testing.T, test func(t *testing.T)) {
 	t.Helper()
+	defer limitThreads()()
 	synctest.Test(t, func(t *testing.T) {
 		n := &Network{t: t, listeners: map[string]*listener{}, openConns: map[*Conn]struct{}{}}
 		networks.Store(t, n)
@@ -101,13 +103,7 @@ func (n *Network) closeConns() {
 func (n *Network) WakeReady() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for {
-		if _, err := unix.Poll(n.awaited, 0); err == nil {
-			break
-		} else if err != unix.EINTR { //nolint:errorlint // The error is an errno.
-			panic(fmt.Sprintf("poll %d descriptors: %v", len(n.awaited), err))
-		}
-	}
+	pollDescriptors(n.awaited)
 	for index, awaited := range n.awaited {
 		if awaited.Revents != 0 {
 			select {
@@ -118,6 +114,17 @@ func (n *Network) WakeReady() {
 	}
 }
 
+// pollDescriptors sets Revents, and does not wait.
+func pollDescriptors(descriptors []unix.PollFd) {
+	_, err := unix.Poll(descriptors, 0)
+	for errors.Is(err, unix.EINTR) {
+		_, err = unix.Poll(descriptors, 0)
+	}
+	if err != nil {
+		panic(fmt.Sprintf("poll %d descriptors: %v", len(descriptors), err))
+	}
+}
+
 // WaitUntilReadable blocks until descriptor is readable, or until deadline unless that is zero.
 func (n *Network) WaitUntilReadable(descriptor int, deadline time.Time) {
 	n.waitForEvents(descriptor, unix.POLLIN, deadline, nil)
@@ -125,10 +132,6 @@ func (n *Network) WaitUntilReadable(descriptor int, deadline time.Time) {
 
 // waitForEvents blocks until descriptor has one of events, deadline has passed, or interrupt is closed.
 func (n *Network) waitForEvents(descriptor int, events int16, deadline time.Time, interrupt <-chan struct{}) {
-	var expiry <-chan time.Time
-	if !deadline.IsZero() {
-		expiry = time.After(time.Until(deadline))
-	}
 	wakeup := make(chan struct{}, 1)
 	n.mutex.Lock()
 	n.awaited, n.wakeups = append(n.awaited, unix.PollFd{Fd: int32(descriptor), Events: events}), append(n.wakeups, wakeup)
@@ -136,7 +139,7 @@ func (n *Network) waitForEvents(descriptor int, events int16, deadline time.Time
 	n.WakeReady()
 	select {
 	case <-wakeup:
-	case <-expiry:
+	case <-startTimer(deadline):
 	case <-interrupt:
 	}
 	n.mutex.Lock()

@@ -13,7 +13,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
-	"github.com/pinecrest-freight/salvor/internal/testing/stalltest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
@@ -26,9 +26,7 @@ func newSecureEndpoint(t testing.TB, cluster *config.Cluster, name, credentialNa
 
 // startEchoServer returns the address of endpoint, which returns what it reads.
 func startEchoServer(t testing.TB, endpoint *Endpoint) string {
-	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
+	listener := porttest.OpenListener(t)
 	go func() {
 		_ = endpoint.Serve(listener, func(conn net.Conn, _ string, _ Channel) {
 			defer conn.Close()
@@ -48,6 +46,10 @@ func requireEcho(t *testing.T, conn net.Conn) {
 }
 
 func TestEachRoleOpensOnlyItsChannels(t *testing.T) {
+	sockettest.Run(t, testEachRoleOpensOnlyItsChannels)
+}
+
+func testEachRoleOpensOnlyItsChannels(t *testing.T) {
 	cluster := credentialstest.NewCluster(t)
 	addresses := map[string]string{}
 	for _, name := range []string{"n1", "m0"} {
@@ -74,11 +76,7 @@ func TestEachRoleOpensOnlyItsChannels(t *testing.T) {
 		endpoint, actual := newSecureEndpoint(t, cluster, dialer.name, dialer.credentialName), map[Channel]string{}
 		for channel := ChannelLive; channel <= ChannelRaft; channel++ {
 			for name, address := range addresses {
-				var conn net.Conn
-				if err := stalltest.RepeatAfterStall(t, func() (err error) {
-					conn, err = endpoint.Dial(t.Context(), name, address, channel)
-					return err
-				}); err != nil {
+				if conn, err := endpoint.Dial(t.Context(), name, address, channel); err != nil {
 					require.ErrorIs(t, err, ErrMismatch)
 				} else {
 					requireEcho(t, conn)
@@ -95,6 +93,10 @@ func TestEachRoleOpensOnlyItsChannels(t *testing.T) {
 }
 
 func TestPeersWithoutTheClustersCredentialAreRefused(t *testing.T) {
+	sockettest.Run(t, testPeersWithoutTheClustersCredentialAreRefused)
+}
+
+func testPeersWithoutTheClustersCredentialAreRefused(t *testing.T) {
 	cluster, other := credentialstest.NewCluster(t), credentialstest.NewCluster(t)
 	address := startEchoServer(t, newSecureEndpoint(t, cluster, "n1", "n1"))
 	foreign := newSecureEndpoint(t, other, "n0", "n0")
@@ -107,7 +109,7 @@ func TestPeersWithoutTheClustersCredentialAreRefused(t *testing.T) {
 	// The listener also refuses a dialer that does not check the listener's certificate.
 	greeting := foreign.newHello("n1", ChannelLive)
 	for _, certificates := range [][]tls.Certificate{nil, foreign.Credential.NewClientConfig(credentials.Identity{}).Certificates} {
-		conn, err := net.Dial("tcp", address)
+		conn, err := sockettest.Dial(t.Context(), address)
 		require.NoError(t, err)
 		defer conn.Close()
 		_, err = exchangeHellos(conn, greeting)
@@ -124,6 +126,10 @@ func TestPeersWithoutTheClustersCredentialAreRefused(t *testing.T) {
 }
 
 func TestDialerRefusesAListenerWithAnotherNodesCertificate(t *testing.T) {
+	sockettest.Run(t, testDialerRefusesAListenerWithAnotherNodesCertificate)
+}
+
+func testDialerRefusesAListenerWithAnotherNodesCertificate(t *testing.T) {
 	cluster := credentialstest.NewCluster(t)
 	address := startEchoServer(t, newSecureEndpoint(t, cluster, "n1", "n2"))
 	_, err := newSecureEndpoint(t, cluster, "n0", "n0").Dial(t.Context(), "n1", address, ChannelLive)
@@ -142,6 +148,10 @@ func (c recordingConn) Write(data []byte) (int, error) {
 }
 
 func TestWrapConnCarriesCiphertextAndCloseWritesNothing(t *testing.T) {
+	sockettest.Run(t, testWrapConnCarriesCiphertextAndCloseWritesNothing)
+}
+
+func testWrapConnCarriesCiphertextAndCloseWritesNothing(t *testing.T) {
 	cluster := credentialstest.NewCluster(t)
 	layer, err := fault.Open(t.TempDir(), t.TempDir())
 	require.NoError(t, err)

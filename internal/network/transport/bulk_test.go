@@ -11,8 +11,8 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/platform/bufferpool"
-	"github.com/pinecrest-freight/salvor/internal/testing/stalltest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -43,11 +43,11 @@ func newPooledReply(index, size int) *wire.BlockReply {
 
 // The replies exceed the socket's buffers, so the sender must also wait for the receiver.
 func TestBlocksArriveWithAChecksumUnlessTheReceiverIgnoresIt(t *testing.T) {
-	cluster := credentialstest.NewCluster(t)
 	for name, variant := range map[string]struct{ usesTLS, checksFrames bool }{
 		"plain": {false, true}, "TLS": {true, false}, "TLS to a program of cluster version 5": {true, true},
 	} {
-		t.Run(name, func(t *testing.T) {
+		sockettest.RunSubtest(t, name, func(t *testing.T) {
+			cluster := credentialstest.NewCluster(t)
 			source, target := newSecureEndpoint(t, cluster, "n0", "n0"), newSecureEndpoint(t, cluster, "n1", "n1")
 			if !variant.usesTLS {
 				source.Credential, target.Credential = nil, nil
@@ -55,11 +55,8 @@ func TestBlocksArriveWithAChecksumUnlessTheReceiverIgnoresIt(t *testing.T) {
 			listener, accepted := porttest.OpenListenerAt(t, porttest.ReserveAddress(t)), make(chan net.Conn, 1)
 			defer listener.Close()
 			go func() { _ = target.Serve(listener, func(conn net.Conn, _ string, _ Channel) { accepted <- conn }) }()
-			var socket net.Conn
-			require.NoError(t, stalltest.RepeatAfterStall(t, func() (err error) {
-				socket, err = source.Dial(t.Context(), "n1", listener.Addr().String(), ChannelBulk)
-				return err
-			}))
+			socket, err := source.Dial(t.Context(), "n1", listener.Addr().String(), ChannelBulk)
+			require.NoError(t, err)
 			if secured, usesTLS := socket.(batchingConn); usesTLS {
 				require.True(t, secured.omitsBlockChecksums)
 				secured.omitsBlockChecksums = !variant.checksFrames
@@ -83,7 +80,7 @@ func TestBlocksArriveWithAChecksumUnlessTheReceiverIgnoresIt(t *testing.T) {
 				require.Equal(t, expected, actual)
 			}
 			sender.Close()
-			_, err := receive()
+			_, err = receive()
 			require.ErrorIs(t, err, io.EOF)
 		})
 	}

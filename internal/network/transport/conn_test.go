@@ -11,6 +11,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -21,6 +22,10 @@ func receiveRequest(t testing.TB, conn *Conn) wire.Request {
 }
 
 func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
+	sockettest.Run(t, testConcurrentSendersKeepTheirOrder)
+}
+
+func testConcurrentSendersKeepTheirOrder(t *testing.T) {
 	const senderCount, messageCount = 4, 2000
 	dialed, accepted := startServer(t, porttest.ReserveAddress(t)).dialPair(t)
 	sender, receiver := NewConn(dialed), NewConn(accepted)

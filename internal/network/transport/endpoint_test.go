@@ -10,12 +10,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
+
+	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
+// testTimeout only ends a hang in the few tests that need real TCP.
 const testTimeout = 2 * time.Minute
 
 var dialingEndpoint = &Endpoint{ClusterID: "cluster", Name: "n0", Logger: slog.New(slog.DiscardHandler)}
@@ -77,6 +80,10 @@ func receiveElement[T any](t testing.TB, channel <-chan T) (element T) {
 }
 
 func TestHandshakeNamesPeerAndConsumesNoPayload(t *testing.T) {
+	sockettest.Run(t, testHandshakeNamesPeerAndConsumesNoPayload)
+}
+
+func testHandshakeNamesPeerAndConsumesNoPayload(t *testing.T) {
 	dialed, accepted := startServer(t, porttest.ReserveAddress(t)).dialPair(t)
 	require.Equal(t, "n0", accepted.peer)
 	require.Equal(t, ChannelBulk, accepted.channel)
@@ -89,6 +96,10 @@ func TestHandshakeNamesPeerAndConsumesNoPayload(t *testing.T) {
 }
 
 func TestBothSidesReportMismatch(t *testing.T) {
+	sockettest.Run(t, testBothSidesReportMismatch)
+}
+
+func testBothSidesReportMismatch(t *testing.T) {
 	warningLimiter.SetLimit(rate.Inf)
 	server := startServer(t, porttest.ReserveAddress(t))
 	for expected, greeting := range map[string]hello{
@@ -97,7 +108,7 @@ func TestBothSidesReportMismatch(t *testing.T) {
 		"dialer expects":            {model.GetSoftware(), ChannelLive, "cluster", "n0", "n2", false},
 		"unknown channel 99":        {model.GetSoftware(), 99, "cluster", "n0", "n1", false},
 	} {
-		conn, err := net.Dial("tcp", server.address)
+		conn, err := sockettest.Dial(t.Context(), server.address)
 		require.NoError(t, err)
 		_, err = exchangeHellos(conn, greeting)
 		require.ErrorIs(t, err, ErrMismatch)
@@ -109,11 +120,14 @@ func TestBothSidesReportMismatch(t *testing.T) {
 }
 
 func TestGarbageAndSilenceDisturbNoOtherConnection(t *testing.T) {
-	t.Parallel()
+	sockettest.Run(t, testGarbageAndSilenceDisturbNoOtherConnection)
+}
+
+func testGarbageAndSilenceDisturbNoOtherConnection(t *testing.T) {
 	server := startServer(t, porttest.ReserveAddress(t))
 	var conns []net.Conn
 	for _, input := range []string{"", "SLV", "GET / HTTP/1.1\r\n\r\n"} {
-		conn, err := net.Dial("tcp", server.address)
+		conn, err := sockettest.Dial(t.Context(), server.address)
 		require.NoError(t, err)
 		defer conn.Close()
 		_, err = io.WriteString(conn, input)
@@ -131,6 +145,10 @@ func TestGarbageAndSilenceDisturbNoOtherConnection(t *testing.T) {
 }
 
 func TestCancellationEndsHandshakeThatWrapConnStalls(t *testing.T) {
+	sockettest.Run(t, testCancellationEndsHandshakeThatWrapConnStalls)
+}
+
+func testCancellationEndsHandshakeThatWrapConnStalls(t *testing.T) {
 	server := startServer(t, porttest.ReserveAddress(t))
 	ctx, cancel := context.WithCancel(t.Context())
 	endpoint := &Endpoint{ClusterID: "cluster", WrapConn: func(conn net.Conn, peer string) net.Conn {

@@ -1,12 +1,12 @@
 package transport
 
 import (
-	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 func newTestLink(t *testing.T, endpoint *Endpoint, address string) (*Link, chan struct{}) {
@@ -17,6 +17,10 @@ func newTestLink(t *testing.T, endpoint *Endpoint, address string) (*Link, chan 
 }
 
 func TestLinkReportsCrashWhileIdleAndRedials(t *testing.T) {
+	sockettest.Run(t, testLinkReportsCrashWhileIdleAndRedials)
+}
+
+func testLinkReportsCrashWhileIdleAndRedials(t *testing.T) {
 	server := startServer(t, porttest.ReserveAddress(t))
 	link, failures := newTestLink(t, dialingEndpoint, server.address)
 	for id := range uint64(100) {
@@ -40,6 +44,10 @@ func TestLinkReportsCrashWhileIdleAndRedials(t *testing.T) {
 }
 
 func TestLinkResetAndCloseAreSilent(t *testing.T) {
+	sockettest.Run(t, testLinkResetAndCloseAreSilent)
+}
+
+func testLinkResetAndCloseAreSilent(t *testing.T) {
 	server := startServer(t, porttest.ReserveAddress(t))
 	link, failures := newTestLink(t, dialingEndpoint, server.address)
 	for id, disconnect := range []func(){link.Reset, link.Close} {
@@ -56,9 +64,11 @@ func TestLinkResetAndCloseAreSilent(t *testing.T) {
 }
 
 func TestLinkReportsPeerThatNeverAnswersHandshake(t *testing.T) {
-	t.Parallel()
-	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
-	require.NoError(t, err)
+	sockettest.Run(t, testLinkReportsPeerThatNeverAnswersHandshake)
+}
+
+func testLinkReportsPeerThatNeverAnswersHandshake(t *testing.T) {
+	listener := porttest.OpenListener(t)
 	defer listener.Close()
 	link, failures := newTestLink(t, dialingEndpoint, listener.Addr().String())
 	link.Send(newMessage(0, 10))

@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
@@ -20,16 +18,9 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-func findSimulation(t *testing.T) poller.Simulation {
-	if network := sockettest.FindNetwork(t); network != nil {
-		return network
-	}
-	return nil
-}
-
 // startLoop gives endpoint a Loop that runs until the test ends.
 func startLoop(t *testing.T, endpoint *Endpoint) *poller.Poller {
-	events, err := poller.NewSimulated(findSimulation(t))
+	events, err := poller.NewSimulated(sockettest.FindNetwork(t))
 	require.NoError(t, err)
 	endpoint.Loop = NewLoop(events, &TrafficCounter{})
 	isStopped, closed := false, make(chan struct{})
@@ -48,22 +39,6 @@ func startLoop(t *testing.T, endpoint *Endpoint) *poller.Poller {
 	return events
 }
 
-// suspendUserTimeout keeps the kernel from ending a connection whose receive window stays closed during a stall of this process.
-func suspendUserTimeout(endpoint *Endpoint) {
-	wrapConn := endpoint.WrapConn
-	endpoint.WrapConn = func(conn net.Conn, peer string) net.Conn {
-		if socket, err := conn.(syscall.Conn).SyscallConn(); err == nil {
-			_ = socket.Control(func(descriptor uintptr) {
-				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 0)
-			})
-		}
-		if wrapConn != nil {
-			return wrapConn(conn, peer)
-		}
-		return conn
-	}
-}
-
 // echoLoop is the endpoint n1, whose Loop returns each message.
 type echoLoop struct {
 	address string
@@ -75,7 +50,6 @@ type echoLoop struct {
 }
 
 func startEchoLoop(t *testing.T, endpoint *Endpoint, memoryLimit int64) *echoLoop {
-	suspendUserTimeout(endpoint)
 	events := startLoop(t, endpoint)
 	server := &echoLoop{address: porttest.ReserveAddress(t), pool: NewMemoryPool(memoryLimit), quota: NewQuota(2), closes: make(chan struct{}, 16)}
 	listener := server.quota.LimitListener(porttest.OpenListenerAt(t, server.address))
@@ -96,9 +70,7 @@ func startEchoLoop(t *testing.T, endpoint *Endpoint, memoryLimit int64) *echoLoo
 }
 
 func (s *echoLoop) dialConn(t *testing.T, endpoint *Endpoint, channel Channel) *Conn {
-	dialer := *endpoint
-	suspendUserTimeout(&dialer)
-	socket, err := dialer.Dial(t.Context(), "n1", s.address, channel)
+	socket, err := endpoint.Dial(t.Context(), "n1", s.address, channel)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
 	return NewConn(socket)
@@ -136,7 +108,6 @@ func TestFaultLayerIsAShaper(t *testing.T) {
 }
 
 func TestLoopEchoesMessagesOfEverySize(t *testing.T) {
-	cluster := credentialstest.NewCluster(t)
 	for name, configure := range map[string]func(dialer, listener *Endpoint){
 		"TLS":       func(_, _ *Endpoint) {},
 		"plaintext": func(dialer, listener *Endpoint) { dialer.Credential, listener.Credential = nil, nil },
@@ -144,7 +115,8 @@ func TestLoopEchoesMessagesOfEverySize(t *testing.T) {
 			listener.WrapConn = func(conn net.Conn, _ string) net.Conn { return fragmentingConn{Conn: conn} }
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		sockettest.RunSubtest(t, name, func(t *testing.T) {
+			cluster := credentialstest.NewCluster(t)
 			dialer, listener := newSecureEndpoint(t, cluster, "n0", "n0"), newSecureEndpoint(t, cluster, "n1", "n1")
 			configure(dialer, listener)
 			server := startEchoLoop(t, listener, MaxQueuedBytes)
@@ -171,7 +143,7 @@ func TestLoopHandlesEveryMessageBeforeAHalfClose(t *testing.T) {
 		"shaped":   func(conn net.Conn, _ string) net.Conn { return fragmentingConn{Conn: conn} },
 	} {
 		for _, size := range []int{1, 100, 5000, 100_000} {
-			t.Run(fmt.Sprint(name, "/", size), func(t *testing.T) {
+			sockettest.RunSubtest(t, fmt.Sprint(name, "/", size), func(t *testing.T) {
 				const messageCount = 200
 				server := startEchoLoop(t, &Endpoint{ClusterID: "cluster", Name: "n1", WrapConn: wrapConn}, MaxQueuedBytes)
 				conn := server.dialConn(t, dialingEndpoint, ChannelClient)
@@ -187,6 +159,10 @@ func TestLoopHandlesEveryMessageBeforeAHalfClose(t *testing.T) {
 }
 
 func TestClientThatNeverReadsDelaysNoOther(t *testing.T) {
+	sockettest.Run(t, testClientThatNeverReadsDelaysNoOther)
+}
+
+func testClientThatNeverReadsDelaysNoOther(t *testing.T) {
 	server := startEchoLoop(t, &Endpoint{ClusterID: "cluster", Name: "n1"}, MaxQueuedBytes)
 	stalled, other := server.dialConn(t, dialingEndpoint, ChannelClient), server.dialConn(t, dialingEndpoint, ChannelClient)
 	for id := uint64(0); server.pool.heldBytes.Load() < 8<<20; id++ {
@@ -201,6 +177,10 @@ func TestClientThatNeverReadsDelaysNoOther(t *testing.T) {
 }
 
 func TestLoopClosesAConnectionWhoseIncompleteFrameExceedsTheMemoryPool(t *testing.T) {
+	sockettest.Run(t, testLoopClosesAConnectionWhoseIncompleteFrameExceedsTheMemoryPool)
+}
+
+func testLoopClosesAConnectionWhoseIncompleteFrameExceedsTheMemoryPool(t *testing.T) {
 	server := startEchoLoop(t, &Endpoint{ClusterID: "cluster", Name: "n1"}, 1<<20)
 	conn := server.dialConn(t, dialingEndpoint, ChannelClient)
 	_, _ = conn.socket.Write(append(binary.LittleEndian.AppendUint64(nil, maxClientFrameSize), make([]byte, 2<<20)...))
@@ -208,6 +188,10 @@ func TestLoopClosesAConnectionWhoseIncompleteFrameExceedsTheMemoryPool(t *testin
 }
 
 func TestLinkOnALoopResumesAfterABlockAndReportsACrash(t *testing.T) {
+	sockettest.Run(t, testLinkOnALoopResumesAfterABlockAndReportsACrash)
+}
+
+func testLinkOnALoopResumesAfterABlockAndReportsACrash(t *testing.T) {
 	server, endpoint := startServer(t, porttest.ReserveAddress(t)), *dialingEndpoint
 	var isBlocked atomic.Bool
 	var refusalCount atomic.Int64

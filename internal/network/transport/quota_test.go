@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"net"
 	"testing"
 	"time"
 
@@ -27,11 +26,10 @@ func TestFullQuotaEvictsOnlyTheLongestEvictableConnection(t *testing.T) {
 }
 
 func TestDialCountsAgainstItsQuota(t *testing.T) {
-	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
-	require.NoError(t, err)
+	listener := porttest.OpenListener(t)
 	defer listener.Close()
 	quota := NewQuota(1)
-	_, err = dialSocket(t.Context(), "127.0.0.1:invalid", quota, false)
+	_, err := dialSocket(t.Context(), "127.0.0.1:invalid", quota, false)
 	require.Error(t, err)
 	conn, err := dialSocket(t.Context(), listener.Addr().String(), quota, false)
 	require.NoError(t, err)

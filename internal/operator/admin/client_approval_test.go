@@ -10,9 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 func TestApprovalIsRepeatedOnlyWhileAnArchiveReadIsOverdue(t *testing.T) {
+	sockettest.Run(t, testApprovalIsRepeatedOnlyWhileAnArchiveReadIsOverdue)
+}
+
+func testApprovalIsRepeatedOnlyWhileAnArchiveReadIsOverdue(t *testing.T) {
 	approve := func(refusal string, timeout time.Duration) (retryCount int, err error) {
 		var requestCount atomic.Int64
 		client := newTestClient(t, func(writer http.ResponseWriter, _ *http.Request) {

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,16 +14,21 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
+
+// startServer returns the address at which handler serves until the test ends.
+func startServer(t *testing.T, handler http.HandlerFunc) string {
+	return sockettest.ServeHTTP(t, porttest.OpenListener(t), handler)
+}
 
 // newTestClient returns a client of one fake member per handler.
 func newTestClient(t *testing.T, handlers ...http.HandlerFunc) *Client {
 	cluster := config.NewCluster(4)
 	for index, handler := range handlers {
-		server := httptest.NewServer(handler)
-		t.Cleanup(server.Close)
 		cluster.Metas = append(cluster.Metas, config.Meta{
-			Name: "m" + string(rune('0'+index)), AdminAddress: server.Listener.Addr().String(),
+			Name: "m" + string(rune('0'+index)), AdminAddress: startServer(t, handler),
 		})
 	}
 	return NewClient(cluster)
@@ -52,6 +56,10 @@ func serveCrashedMember(http.ResponseWriter, *http.Request) { panic(http.ErrAbor
 var notLeader = api.Error{Message: "not the leader"}
 
 func TestFrozenAndCrashedMembersDoNotBlockAnElectedLeader(t *testing.T) {
+	sockettest.Run(t, testFrozenAndCrashedMembersDoNotBlockAnElectedLeader)
+}
+
+func testFrozenAndCrashedMembersDoNotBlockAnElectedLeader(t *testing.T) {
 	client := newTestClient(t, serveFrozenMember, serveCrashedMember, newScriptedMember(notLeader, notLeader, api.Status{Leader: "m2"}))
 	client.RequestTimeout = time.Hour
 	status, err := client.GetStatus(t.Context())
@@ -60,6 +68,10 @@ func TestFrozenAndCrashedMembersDoNotBlockAnElectedLeader(t *testing.T) {
 }
 
 func TestNoLeaderErrorDescribesEachMember(t *testing.T) {
+	sockettest.Run(t, testNoLeaderErrorDescribesEachMember)
+}
+
+func testNoLeaderErrorDescribesEachMember(t *testing.T) {
 	client := newTestClient(t, serveFrozenMember, newScriptedMember(api.Error{Message: "not the leader", Leader: "m0"}), http.NotFound)
 	client.ElectionTimeout, client.RequestTimeout = 0, time.Second
 	_, err := client.GetPartitions(t.Context())
@@ -70,6 +82,10 @@ func TestNoLeaderErrorDescribesEachMember(t *testing.T) {
 }
 
 func TestOnlyAnOlderLeaderRefusesACommandThatItLacks(t *testing.T) {
+	sockettest.Run(t, testOnlyAnOlderLeaderRefusesACommandThatItLacks)
+}
+
+func testOnlyAnOlderLeaderRefusesACommandThatItLacks(t *testing.T) {
 	newOlderMember := func(status any) http.HandlerFunc {
 		mux := http.NewServeMux()
 		mux.Handle(api.PathStatus, newScriptedMember(status))
@@ -82,6 +98,10 @@ func TestOnlyAnOlderLeaderRefusesACommandThatItLacks(t *testing.T) {
 }
 
 func TestRefusalIsFinal(t *testing.T) {
+	sockettest.Run(t, testRefusalIsFinal)
+}
+
+func testRefusalIsFinal(t *testing.T) {
 	requests := make(chan api.Request, 2)
 	client := newTestClient(t, serveFrozenMember, func(writer http.ResponseWriter, request *http.Request) {
 		var decoded api.Request
@@ -97,6 +117,10 @@ func TestRefusalIsFinal(t *testing.T) {
 }
 
 func TestRecoverAllMergesAnswersAcrossALeaderOutage(t *testing.T) {
+	sockettest.Run(t, testRecoverAllMergesAnswersAcrossALeaderOutage)
+}
+
+func testRecoverAllMergesAnswersAcrossALeaderOutage(t *testing.T) {
 	client := newTestClient(t, newScriptedMember(
 		api.Recovery{Recovered: []api.Recovered{{ID: 3}, {ID: 1, RecoveryPoint: api.Point{Decree: 5}}}, Unrecovered: []model.PartitionID{2}},
 		notLeader,
@@ -115,6 +139,10 @@ func TestRecoverAllMergesAnswersAcrossALeaderOutage(t *testing.T) {
 }
 
 func TestRecoverAllFinishesWorkInProgressAfterTheWait(t *testing.T) {
+	sockettest.Run(t, testRecoverAllFinishesWorkInProgressAfterTheWait)
+}
+
+func testRecoverAllFinishesWorkInProgressAfterTheWait(t *testing.T) {
 	client := newTestClient(t, newScriptedMember(
 		api.Recovery{Unrecovered: []model.PartitionID{1, 2}, InProgress: 1},
 		api.Recovery{Recovered: []api.Recovered{{ID: 1}}, Unrecovered: []model.PartitionID{2}},
@@ -125,6 +153,10 @@ func TestRecoverAllFinishesWorkInProgressAfterTheWait(t *testing.T) {
 }
 
 func TestRecoverAllReturnsWhenNothingAdvances(t *testing.T) {
+	sockettest.Run(t, testRecoverAllReturnsWhenNothingAdvances)
+}
+
+func testRecoverAllReturnsWhenNothingAdvances(t *testing.T) {
 	client := newTestClient(t, newScriptedMember(api.Recovery{Unrecovered: []model.PartitionID{1}, InProgress: 1}))
 	client.StallTimeout = 100 * time.Millisecond
 	recovery, err := client.RecoverAll(t.Context(), 0, nil)
@@ -133,6 +165,10 @@ func TestRecoverAllReturnsWhenNothingAdvances(t *testing.T) {
 }
 
 func TestTaskKeepsItsIDUntilDone(t *testing.T) {
+	sockettest.Run(t, testTaskKeepsItsIDUntilDone)
+}
+
+func testTaskKeepsItsIDUntilDone(t *testing.T) {
 	taskIDs := make(chan uint64, 3)
 	answer := newScriptedMember(api.TaskState{}, notLeader, api.TaskState{Done: true, BlocksChecked: 7})
 	client := newTestClient(t, func(writer http.ResponseWriter, request *http.Request) {
@@ -150,6 +186,10 @@ func TestTaskKeepsItsIDUntilDone(t *testing.T) {
 }
 
 func TestWaitUntilHealthyOutlastsALeaderOutage(t *testing.T) {
+	sockettest.Run(t, testWaitUntilHealthyOutlastsALeaderOutage)
+}
+
+func testWaitUntilHealthyOutlastsALeaderOutage(t *testing.T) {
 	client := newTestClient(t, newScriptedMember(notLeader,
 		api.Status{Partitions: api.PartitionCounts{Healthy: 3, Degraded: 1}}, api.Status{Partitions: api.PartitionCounts{Healthy: 4}}))
 	client.ElectionTimeout = 0
@@ -157,6 +197,10 @@ func TestWaitUntilHealthyOutlastsALeaderOutage(t *testing.T) {
 }
 
 func TestWaitForStatusReportsTheLastAnswer(t *testing.T) {
+	sockettest.Run(t, testWaitForStatusReportsTheLastAnswer)
+}
+
+func testWaitForStatusReportsTheLastAnswer(t *testing.T) {
 	client := newTestClient(t, newScriptedMember(api.Status{Partitions: api.PartitionCounts{Healthy: 3, Dead: 1}}))
 	ctx, cancel := context.WithCancel(t.Context())
 	err := client.WaitForStatus(ctx, func(*api.Status) bool { cancel(); return false })

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"strconv"
 	"testing"
 
@@ -11,9 +10,14 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 func TestMeasureTopAddsUpNodesAndListsTheMissingOnes(t *testing.T) {
+	sockettest.Run(t, testMeasureTopAddsUpNodesAndListsTheMissingOnes)
+}
+
+func testMeasureTopAddsUpNodesAndListsTheMissingOnes(t *testing.T) {
 	cluster := config.NewCluster(4)
 	newHandler := func(status int, body any) http.HandlerFunc {
 		return func(writer http.ResponseWriter, _ *http.Request) { WriteJSON(writer, status, body) }
@@ -29,9 +33,7 @@ func TestMeasureTopAddsUpNodesAndListsTheMissingOnes(t *testing.T) {
 		http.NotFound,
 		newHandler(http.StatusForbidden, api.Error{Message: "/v1/top requires the role operator"}),
 	} {
-		server := httptest.NewServer(handler)
-		defer server.Close()
-		cluster.Nodes = append(cluster.Nodes, config.Node{Name: "n" + strconv.Itoa(index), Address: server.Listener.Addr().String()})
+		cluster.Nodes = append(cluster.Nodes, config.Node{Name: "n" + strconv.Itoa(index), Address: startServer(t, handler)})
 	}
 	cluster.Nodes = append(cluster.Nodes, config.Node{Name: "n4", Address: porttest.ReserveAddress(t)})
 	request := api.TopRequest{Duration: api.MaxTopDuration, Limit: 1}

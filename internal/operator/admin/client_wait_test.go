@@ -8,9 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 func TestCallOutlastsALeaderThatAwaitsNodes(t *testing.T) {
+	sockettest.Run(t, testCallOutlastsALeaderThatAwaitsNodes)
+}
+
+func testCallOutlastsALeaderThatAwaitsNodes(t *testing.T) {
 	awaiting := api.Error{Message: "not ready", AwaitsNodes: true}
 	client := newTestClient(t, newScriptedMember(notLeader), newScriptedMember(awaiting, awaiting, api.Status{Leader: "m1"}))
 	client.ElectionTimeout = 0
@@ -20,6 +25,10 @@ func TestCallOutlastsALeaderThatAwaitsNodes(t *testing.T) {
 }
 
 func TestRecoverAllDoesNotAwaitTheSecondCopyOfAReadOnlyPartition(t *testing.T) {
+	sockettest.Run(t, testRecoverAllDoesNotAwaitTheSecondCopyOfAReadOnlyPartition)
+}
+
+func testRecoverAllDoesNotAwaitTheSecondCopyOfAReadOnlyPartition(t *testing.T) {
 	client := newTestClient(t, newScriptedMember(api.Recovery{Recovered: []api.Recovered{{ID: 1}}, InProgress: 1}))
 	client.ReadOnlyTimeout = 0
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -8,9 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 func TestMetaRebuildTellsWhetherTheServiceWasHalted(t *testing.T) {
+	sockettest.Run(t, testMetaRebuildTellsWhetherTheServiceWasHalted)
+}
+
+func testMetaRebuildTellsWhetherTheServiceWasHalted(t *testing.T) {
 	for isHalted, status := range map[bool]api.Status{false: {}, true: {Conditions: []api.Condition{{Kind: api.ConditionMetadataLost}}}} {
 		requests := make(chan api.Request, 1)
 		client := newTestClient(t, func(writer http.ResponseWriter, httpRequest *http.Request) {

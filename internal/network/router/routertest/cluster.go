@@ -14,11 +14,22 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/kv/transaction"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// Timeout bounds every wait of a test. It only ends a hang, so it exceeds any stall of a busy machine.
+// Timeout bounds every wait of a test in real time. It only ends a hang, so it exceeds any stall of a busy machine.
 const Timeout = 2 * time.Minute
+
+// SimulatedTimeout replaces Timeout within sockettest.Run.
+const SimulatedTimeout = 20 * time.Second
+
+func getTimeout(t testing.TB) time.Duration {
+	if sockettest.FindNetwork(t) != nil {
+		return SimulatedTimeout
+	}
+	return Timeout
+}
 
 // Cluster has three members and three nodes. At first m0 leads, and node p mod 3 serves partition p.
 type Cluster struct {
@@ -83,7 +94,7 @@ func (c *Cluster) FindKey(partition model.PartitionID) []byte {
 // WaitUntil fails the test unless condition becomes true.
 func WaitUntil(t testing.TB, condition func() bool) {
 	t.Helper()
-	require.Eventually(t, condition, Timeout, time.Millisecond)
+	require.Eventually(t, condition, getTimeout(t), time.Millisecond)
 }
 
 // Receive returns the next element of channel, or fails the test.
@@ -92,7 +103,7 @@ func Receive[T any](t testing.TB, channel <-chan T) T {
 	select {
 	case element := <-channel:
 		return element
-	case <-time.After(Timeout):
+	case <-time.After(getTimeout(t)):
 		require.FailNow(t, "channel delivered nothing before the timeout")
 		panic("unreachable")
 	}

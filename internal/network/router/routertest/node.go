@@ -57,11 +57,6 @@ func (n *Node) WaitForRequests(count int64) {
 	WaitUntil(n.cluster.t, func() bool { return n.RequestCount.Load() >= count })
 }
 
-// CountTimelyRequests is RequestCount without the late attempts, for a test in which only this node applies writes.
-func (n *Node) CountTimelyRequests() int64 {
-	return n.RequestCount.Load() - n.cluster.LateAttemptCount.Load()
-}
-
 func (n *Node) serveClient(conn *transport.Conn) {
 	var batch wire.ResponseBatch
 	for {

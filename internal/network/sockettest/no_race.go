@@ -1,0 +1,5 @@
+//go:build !race
+
+package sockettest
+
+func limitThreads() (restore func()) { return func() {} }
