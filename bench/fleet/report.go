@@ -116,8 +116,11 @@ func (r report) printSlowestWorkers(phases []phase) {
 			continue
 		}
 		r.printHeader(current.name+": the last, and the median", "Seconds", "Lone copies finished", "GB", "First 1% after, s", "MB/s", "Bare MB/s", "Idle cores", "Stolen cores")
-		shownCount := min(slowestWorkerCount, len(current.workers))
-		for _, slow := range append(current.workers[:shownCount:shownCount], current.workers[len(current.workers)/2]) {
+		shown := slices.Clone(current.workers[:min(slowestWorkerCount, len(current.workers))])
+		if median := len(current.workers) / 2; median >= len(shown) {
+			shown = append(shown, current.workers[median])
+		}
+		for _, slow := range shown {
 			end := min(current.start+slow.duration, r.endSeconds)
 			moved, bareRate, copies := r.getTransfer(slow.name, current.isSource, current.start, end+r.Schedule.LoadInterval/2), r.bare[slow.name].DuplexRate, ""
 			if current.isSource {
@@ -163,7 +166,7 @@ func (r report) printResources(periods []period) {
 		{"Stolen", func(c *counters) float64 { return c.StolenCPU }},
 		{"Link MB/s: out", func(c *counters) float64 { return c.SentBytes / 1e6 }},
 		{"In", func(c *counters) float64 { return c.ReceivedBytes / 1e6 }},
-		{"TCP segments/s", func(c *counters) float64 { return c.TCPSegments }},
+		{"Packets/s out", func(c *counters) float64 { return c.SentPackets }},
 		{"Disk busy, %", func(c *counters) float64 { return c.DiskBusy * 100 }},
 		{"Disk MB/s: read", func(c *counters) float64 { return c.DiskReadBytes / 1e6 }},
 		{"Written", func(c *counters) float64 { return c.DiskWrittenBytes / 1e6 }},
