@@ -24,22 +24,25 @@ func HashBlocks(data []byte, blockSize int64) (hashes []xxh3.Uint128) {
 
 // BuildDigestTree follows the format in the comment of package table. hashes are those of the payload's blocks.
 func BuildDigestTree(partition int, file *model.TableFile, hashes []xxh3.Uint128) (pages []byte, root model.Digest) {
-	var input []byte
+	var input [64]byte
+	for index, field := range [...]uint64{1, uint64(partition), uint64(file.ID.Ballot), file.ID.Sequence, uint64(file.ID.Part)} {
+		binary.LittleEndian.PutUint64(input[16+8*index:], field)
+	}
+	const digestSize = len(model.Digest{})
 	for block := uint64(0); ; {
-		var level []byte
-		for _, hash := range hashes {
-			input = input[:0]
-			for _, field := range [...]uint64{hash.Lo, hash.Hi, 1, uint64(partition), uint64(file.ID.Ballot), file.ID.Sequence, uint64(file.ID.Part), block} {
-				input = binary.LittleEndian.AppendUint64(input, field)
-			}
-			root = xxh3.Hash128(input).Bytes()
-			level = append(level, root[:]...)
+		level := make([]byte, (int64(len(hashes)*digestSize)+file.BlockSize-1)/file.BlockSize*file.BlockSize)
+		for index, hash := range hashes {
+			binary.LittleEndian.PutUint64(input[0:], hash.Lo)
+			binary.LittleEndian.PutUint64(input[8:], hash.Hi)
+			binary.LittleEndian.PutUint64(input[56:], block)
+			digest := xxh3.Hash128(input[:])
+			binary.BigEndian.PutUint64(level[index*digestSize:], digest.Hi)
+			binary.BigEndian.PutUint64(level[index*digestSize+8:], digest.Lo)
 			block++
 		}
 		if len(hashes) == 1 {
-			return pages, root
+			return pages, model.Digest(level)
 		}
-		level = append(level, make([]byte, (file.BlockSize-int64(len(level))%file.BlockSize)%file.BlockSize)...)
 		pages, hashes = append(pages, level...), HashBlocks(level, file.BlockSize)
 	}
 }
