@@ -13,6 +13,7 @@ func (l *Leader) HandleRunConnected(session *liveness.Session, wasDown bool) {
 	l.scheduler.ScheduleBalancing()
 	if l.partitions.MarkNodeDirty(session); wasDown {
 		l.partitions.NoteNodeReturn()
+		l.scheduler.NoteNodeReturn(session.GetNode())
 	}
 	l.outbox.ScheduleAssignment(session.GetNode())
 }

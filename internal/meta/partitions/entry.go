@@ -23,9 +23,10 @@ func (e *Entry) GetCountedState() wire.PartitionState { return e.counted }
 func (e *Entry) GetLimitCount() int32                 { return e.limitCount }
 func (e *Entry) IsProposed() bool                     { return e.proposed }
 
-// CountAdvancing returns the partition's share of the advancing count.
+// CountAdvancing returns the partition's share of the advancing count. Second copies have none: they last as long as their bytes
+// need, and a mass recovery would defer the work of the nodes that they wait for.
 func (e *Entry) CountAdvancing() int {
-	if e.Phase.IsAdvancing() {
+	if e.Phase.IsAdvancing() && !e.IsCopying {
 		return 1
 	}
 	return 0

@@ -41,6 +41,7 @@ func (p *Planner) planSealed(record *model.Record) {
 	if reader != nil && p.isPresumed(*reader) {
 		return
 	}
+	p.IsCopying = reader != nil && slices.ContainsFunc(record.Copies, func(holder model.Copy) bool { return holder.Second && p.HoldsRole(holder) })
 	isReaderUnusable := reader != nil && p.HasLocalError(reader.Node)
 	if len(complete) == 0 && !isReaderUnusable && !p.isSealReachable(record) {
 		return
@@ -108,6 +109,9 @@ func (p *Planner) planShortage(record, next *model.Record, added bool) {
 	successor, reader := p.shortage.successor, record.FindServer()
 	switch completedAt, assemblingCount := p.shortage.completedAt, p.shortage.assemblingCount; {
 	case added:
+		p.IsCopying = reader != nil && slices.ContainsFunc(next.Copies, func(holder model.Copy) bool {
+			return p.HoldsRole(holder) && p.IsNewCopy(record.Partition, holder.Node)
+		})
 		p.proposeRecord(next, nil)
 	case successor == nil || successor == reader:
 		p.enterPhaseIf(assemblingCount > 0 || p.IsRestoring, record, PhaseAssembling)

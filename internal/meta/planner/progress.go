@@ -46,7 +46,9 @@ func (p Phase) isValidFor(record *model.Record) bool {
 
 // Progress is a leader's volatile knowledge of one partition's recovery.
 type Progress struct {
-	Phase        Phase
+	Phase Phase
+	// IsCopying is set from the admission of a lone reader's second copy until the partition opens.
+	IsCopying    bool
 	HandoffPhase HandoffPhase
 	Handoff      Handoff
 	// LostBlocksUntil is when the last report of lost blocks expires.
@@ -112,7 +114,7 @@ func (p *Progress) StartPlanning(record *model.Record) {
 		grant := record.FindCopy(request.Node)
 		return request.Ballot != record.Ballot || grant == nil || grant.Since != request.Since
 	})
-	p.IsRestoring, p.FormerServiceEnd = p.IsRestoring && record.Sealed, 0
+	p.IsRestoring, p.IsCopying, p.FormerServiceEnd = p.IsRestoring && record.Sealed, false, 0
 	p.enterPhaseIf(!record.Sealed, record, PhaseServing)
 }
 

@@ -12,9 +12,11 @@ const (
 	// A source runs sourceCopyCount copies, and a target up to targetCopyCount. Either runs more, up to maxCopyCount,
 	// while they last less than admittedDuration at its rate or have fewer than minAdmittedBytes. The link is then
 	// not idle during the round trips between two copies (journal/rebuild-admission.md).
-	sourceCopyCount, targetCopyCount, maxCopyCount = 3, 6, 64
+	sourceCopyCount, targetCopyCount, maxCopyCount = 3, 6, 128
 	admittedDuration                               = time.Second
 	minAdmittedBytes                               = 4 << 20
+	// The running second copies of a node span about secondCopyLevelCount steps of a target's score.
+	secondCopyLevelCount = 8
 	// A running copy does not delay one of its kind that saves overtakingFactor times as many writes per byte.
 	overtakingFactor = 8
 	// minWriteRate is the resolution of the measurement. It orders the partitions without writes by size.
@@ -51,6 +53,15 @@ func NewRank(kind Kind, writeRate float64, size int64) Rank {
 	return Rank{kind, (writeRate + minWriteRate) / float64(size+copyOverhead)}
 }
 
+func (r Rank) compare(other Rank) int {
+	return cmp.Or(cmp.Compare(r.Kind, other.Kind), cmp.Compare(r.WritesPerByte, other.WritesPerByte))
+}
+
+// overtakes reports whether a copy of rank r does not wait for a running one.
+func (r Rank) overtakes(running Rank) bool {
+	return r.Kind > running.Kind || r.Kind == running.Kind && r.WritesPerByte > running.WritesPerByte*overtakingFactor
+}
+
 // RunningCopy is an admitted copy that has not ended.
 type RunningCopy struct {
 	Rank
@@ -59,26 +70,63 @@ type RunningCopy struct {
 
 // Link is one direction of a node's rebuild traffic.
 type Link struct {
-	Copies []RunningCopy
-	// Rate is the measured bytes per second.
-	Rate float64
+	// Rate is the measured bytes per second. Second copies are admitted for SecondCopyRate if that is higher.
+	Rate, SecondCopyRate float64
+
+	copies []RunningCopy
+	// totalSize sums copies, and lowestRank is the lowest of their ranks.
+	totalSize  int64
+	lowestRank Rank
+}
+
+// reset removes the running copies, and sets the rates.
+func (l *Link) reset(rate, secondCopyRate float64) {
+	*l = Link{Rate: rate, SecondCopyRate: secondCopyRate, copies: l.copies[:0]}
+}
+
+func (l *Link) addCopy(running RunningCopy) {
+	if len(l.copies) == 0 || running.compare(l.lowestRank) < 0 {
+		l.lowestRank = running.Rank
+	}
+	l.copies, l.totalSize = append(l.copies, running), l.totalSize+running.RemainingBytes+copyOverhead
 }
 
 // sumAhead returns the number and the bytes of the running copies that a copy of rank does not overtake.
 func (l *Link) sumAhead(rank Rank) (count int, size int64) {
-	for _, running := range l.Copies {
-		if running.Kind > rank.Kind || running.Kind == rank.Kind && running.WritesPerByte*overtakingFactor >= rank.WritesPerByte {
+	if !rank.overtakes(l.lowestRank) {
+		return len(l.copies), l.totalSize
+	}
+	for _, running := range l.copies {
+		if !rank.overtakes(running.Rank) {
 			count, size = count+1, size+running.RemainingBytes+copyOverhead
 		}
 	}
 	return count, size
 }
 
+// getAdmittedBytes returns what the link carries of copies of kind in admittedDuration.
+func (l *Link) getAdmittedBytes(kind Kind) int64 {
+	if kind == SecondCopy {
+		return int64(max(l.Rate, l.SecondCopyRate) * admittedDuration.Seconds())
+	}
+	return int64(l.Rate * admittedDuration.Seconds())
+}
+
 // isFull reports whether a copy of rank must wait for a link that runs at least minCount copies.
 func (l *Link) isFull(rank Rank, minCount int) bool {
 	count, size := l.sumAhead(rank)
-	maxSize := max(int64(l.Rate*admittedDuration.Seconds()), minAdmittedBytes) * int64(minCount) / sourceCopyCount
-	return count >= maxCopyCount || count >= minCount && size >= maxSize
+	return count >= maxCopyCount || count >= minCount && size >= max(l.getAdmittedBytes(rank.Kind), minAdmittedBytes)*int64(minCount)/sourceCopyCount
+}
+
+// getLevel returns how busy the link of a target is for a copy of rank. Among targets of one level, a peer of the source is preferred.
+func (l *Link) getLevel(rank Rank) int64 {
+	count, size := l.sumAhead(rank)
+	if rank.Kind != SecondCopy {
+		// A target with more running copies than a source has would leave part of their sources' links idle.
+		return max(int64(count), sourceCopyCount-1)
+	}
+	// A second copy has one source, whose last copy needs a whole link. A small one is worth no new connection.
+	return min(int64(count), size*secondCopyLevelCount/max(l.getAdmittedBytes(SecondCopy), 1))
 }
 
 // Request is a partition's need of one new copy.
@@ -106,7 +154,7 @@ func (r *Request) IsBlocked() bool { return r.Obstacle > ObstacleBusy }
 // SortRequests puts requests into the order of admission.
 func SortRequests(requests []*Request) {
 	slices.SortFunc(requests, func(a, b *Request) int {
-		return cmp.Or(cmp.Compare(b.Kind, a.Kind), cmp.Compare(b.WritesPerByte, a.WritesPerByte), cmp.Compare(a.Partition, b.Partition))
+		return cmp.Or(b.compare(a.Rank), cmp.Compare(a.Partition, b.Partition))
 	})
 }
 
@@ -118,9 +166,9 @@ type Admission struct {
 
 // AddRunningCopy counts running against the links of source and target.
 func (c Cluster) AddRunningCopy(source, target model.NodeID, running RunningCopy) {
-	c[target].Inbound.Copies = append(c[target].Inbound.Copies, running)
+	c[target].Inbound.addCopy(running)
 	if source != target {
-		c[source].Outbound.Copies = append(c[source].Outbound.Copies, running)
+		c[source].Outbound.addCopy(running)
 	}
 }
 
@@ -166,7 +214,7 @@ func (c Cluster) pickSource(request *Request, busyCounts []int) (best model.Node
 		case busyCounts[source] >= maxBusyCount:
 		case link.isFull(request.Rank, sourceCopyCount):
 			busyCounts[source] = maxBusyCount
-		case !found || len(link.Copies) < len(c[best].Outbound.Copies):
+		case !found || len(link.copies) < len(c[best].Outbound.copies):
 			best, found = source, true
 		}
 	}

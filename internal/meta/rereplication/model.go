@@ -239,8 +239,8 @@ func (q *modelQueue) addRequest(partition model.PartitionID, holders []model.Nod
 func (q *modelQueue) admitCopies(nodes []modelNode) {
 	for index := range nodes {
 		node := &q.view[index]
-		node.Inbound = Link{Copies: node.Inbound.Copies[:0], Rate: nodes[index].inbound.used / modelInterval.Seconds()}
-		node.Outbound = Link{Copies: node.Outbound.Copies[:0], Rate: nodes[index].outbound.used / modelInterval.Seconds()}
+		node.Inbound.reset(nodes[index].inbound.used/modelInterval.Seconds(), 0)
+		node.Outbound.reset(nodes[index].outbound.used/modelInterval.Seconds(), 0)
 		node.IncomingBytes = 0
 	}
 	for index := range nodes {

@@ -124,23 +124,20 @@ func (s *Scheduler) PlanNewCopy(next *model.Record) (changed bool) {
 func (s *Scheduler) getReplacementTimes(record *model.Record, assumesMassOutage bool) (second, third time.Duration) {
 	state, settings := &s.partitions[record.Partition], &s.leader.GetDefinition().Settings
 	workingCount, stalledCount := 0, 0
-	// After a mass outage the other nodes often start a moment after the first. An open record with one working copy is
-	// sealed again at each timeout of its other member, so its seal postpones nothing.
+	// After a mass outage the other nodes often return a moment after the first. The recovery's own waits run meanwhile.
 	var loneSince time.Duration
-	if record.Sealed && !record.LastSeal().Approved { // The operator has stopped waiting for those nodes.
-		loneSince = s.table.GetEntry(record.Partition).Stages.SealedAt
-	}
 	for index := range record.Copies {
 		holder := &record.Copies[index]
 		switch progress := state.findProgress(holder.Node); {
 		case !s.isStaying(holder):
-		case progress == nil:
-			workingCount, loneSince = workingCount+1, max(loneSince, s.runs.GetSession(holder.Node).GetRegisteredAt())
-		case progress.isRunning():
-			workingCount++
+		case progress == nil || progress.isRunning():
+			workingCount, loneSince = workingCount+1, max(loneSince, s.runs.GetSession(holder.Node).GetRegisteredAt(), s.nodes[holder.Node].returnedAt)
 		case progress.phase == copyStalled:
 			stalledCount++
 		}
+	}
+	if workingCount == 0 && record.Sealed && !record.LastSeal().Approved { // After an approval, the operator has stopped waiting.
+		loneSince = s.table.GetEntry(record.Partition).Stages.SealedAt
 	}
 	// findShortfall returns when fewer than neededCount copies work or are expected to. An empty one is not expected.
 	findShortfall := func(neededCount int, getExpiry func(*copyProgress) time.Duration) time.Duration {

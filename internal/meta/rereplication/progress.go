@@ -192,6 +192,8 @@ func (s *Scheduler) tickProgress() {
 func (s *Scheduler) tickCopy(partition model.PartitionID, progress *copyProgress) {
 	if source := s.nodes[progress.source]; progress.phase == copyFilling && progress.rank.Kind == SecondCopy {
 		source.sentSecondCopyAt = source.sentAt
+		source.outboundSecondCopies.extendTo(s.leader.Now())
+		s.nodes[progress.node].inboundSecondCopies.extendTo(s.leader.Now())
 	}
 	isPaused := s.state.Policy.Paused || s.table.IsRecoveringMany()
 	isAdvancing := progress.hasReceived || progress.isRunning() && s.isQueuedOnLink(progress)

@@ -1,6 +1,7 @@
 package rereplication
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -14,12 +15,35 @@ const (
 	viewLifetime = time.Second
 	// admissionPausePerStep makes the pause after a pass over the queue about five times as long as the pass.
 	admissionPausePerStep = 200 * time.Nanosecond
+	// A pass that admits second copies is followed by the next after 1/secondCopyPauseDivisor of that.
+	secondCopyPauseDivisor = 5
+	// A link counts as one of assumedRate until second copies have used it for measurementTime. The rate that a
+	// node reports is at most that of the admitted copies, so a low first guess would confirm itself (journal/lone-copies.md).
+	assumedRate, measurementTime = 256 << 20, 2 * time.Second
 )
 
+// busyPeriod is the last period in which one direction of a node had second copies, without a gap of measurementTime.
+type busyPeriod struct{ start, end time.Duration }
+
+func (p *busyPeriod) extendTo(now time.Duration) {
+	if p.end == 0 || now-p.end >= measurementTime {
+		p.start = now
+	}
+	p.end = now
+}
+
+// getSecondCopyRate returns the bytes per second for which second copies are admitted to a link that has reached peakRate.
+func (s *Scheduler) getSecondCopyRate(period busyPeriod, peakRate float64) float64 {
+	if period.extendTo(s.leader.Now()); period.end-period.start < measurementTime {
+		return max(peakRate, float64(min(cmp.Or(s.state.Policy.FixedRate, assumedRate), assumedRate)))
+	}
+	return peakRate
+}
+
 // AdmitCopies gives targets to the queued requests for which the links have room, and reports whether there were any.
-// During a mass recovery, the leader's time and the links belong to the returning copies.
+// During a mass recovery it admits only second copies: the leader's time and the links belong to the partitions that refuse writes.
 func (s *Scheduler) AdmitCopies() bool {
-	if !s.hasChanged || len(s.queue) == 0 || s.leader.Now() < s.nextAdmissionAt || s.table.HasDirtyPartitions() || s.table.IsRecoveringMany() {
+	if !s.hasChanged || len(s.queue) == 0 || s.leader.Now() < s.nextAdmissionAt || s.table.HasDirtyPartitions() {
 		return false
 	}
 	s.pruneQueue()
@@ -29,13 +53,23 @@ func (s *Scheduler) AdmitCopies() bool {
 		stepCount += 4 * len(s.queue)
 	}
 	requests := s.queue
+	if index := slices.IndexFunc(requests, func(request *Request) bool { return request.Kind != SecondCopy }); index >= 0 && s.table.IsRecoveringMany() {
+		requests = requests[:index]
+	}
+	if s.isSorted = true; len(requests) == 0 {
+		s.hasChanged, s.nextAdmissionAt = false, s.leader.Now()+time.Duration(stepCount)*admissionPausePerStep
+		return false
+	}
 	if s.state.Policy.Paused {
 		// The nodes pause the tables of these copies. The rest of such a copy costs little, and may be all that it needs.
 		requests = slices.DeleteFunc(slices.Clone(requests), func(request *Request) bool { return len(request.EmptyHolders) == 0 })
 	}
 	admissions, searchStepCount := s.refreshView().AdmitCopies(requests, s.leader.Now())
-	s.hasChanged, s.isSorted = len(admissions) > 0, true
-	s.nextAdmissionAt = s.leader.Now() + time.Duration(stepCount+searchStepCount)*admissionPausePerStep
+	pause := time.Duration(stepCount+searchStepCount) * admissionPausePerStep
+	if s.hasChanged = len(admissions) > 0; s.hasChanged && admissions[0].Kind == SecondCopy && !s.table.IsRecoveringMany() {
+		pause /= secondCopyPauseDivisor
+	}
+	s.nextAdmissionAt = s.leader.Now() + pause
 	for _, admission := range admissions {
 		admitted := &s.partitions[admission.Partition]
 		admitted.phase, admitted.source, admitted.target = requestAdmitted, admission.Source, admission.Target
@@ -61,8 +95,8 @@ func (s *Scheduler) refreshView() Cluster {
 	for index, location := range s.listLocations() {
 		node, known := &s.view[index], s.nodes[index]
 		node.Location, node.Available = location, s.runs.MayBeTarget(known.node)
-		node.Inbound = Link{Copies: node.Inbound.Copies[:0], Rate: known.receiveRate}
-		node.Outbound = Link{Copies: node.Outbound.Copies[:0], Rate: known.sendRate}
+		node.Inbound.reset(known.receiveRate, s.getSecondCopyRate(known.inboundSecondCopies, known.peakReceiveRate))
+		node.Outbound.reset(known.sendRate, s.getSecondCopyRate(known.outboundSecondCopies, known.peakSendRate))
 		node.HasStalledCopy = false
 	}
 	s.view.SetShares(len(s.partitions))

@@ -189,3 +189,33 @@ func BenchmarkSchedulerAtTheLargestSize(b *testing.B) {
 		}
 	})
 }
+
+func TestSecondCopiesOfOneSourceShareATargetOnlyIfTheyAreSmall(t *testing.T) {
+	for size, expected := range map[int64][]model.NodeID{10 << 30: {1, 2, 3}, 5 << 20: {1, 1, 1}} {
+		nodes := newCluster("a", "b", "b", "b")
+		nodes.AddPeers([]model.NodeID{0, 1})
+		for index := range nodes {
+			nodes[index].FreeBytes, nodes[index].Inbound.SecondCopyRate = 1<<50, assumedRate
+			for range 360 {
+				nodes[index].AddCopy(size, false)
+			}
+		}
+		admissions, _ := nodes.AdmitCopies(slices.Repeat([]*Request{newRequest(SecondCopy, 1, size, 0)}, 3), 0)
+		var targets []model.NodeID
+		for _, admission := range admissions {
+			targets = append(targets, admission.Target)
+		}
+		require.Equal(t, expected, targets, "size %d", size)
+	}
+}
+
+func TestSecondCopyLeavesTheBestZoneWhenItsLinksAreFull(t *testing.T) {
+	nodes := newCluster("a", "b", "c", "d")
+	var requests []*Request
+	for source := range model.NodeID(3) {
+		nodes[source].Zone = "large"
+		requests = append(requests, slices.Repeat([]*Request{newRequest(SecondCopy, 1, 1<<30, source)}, sourceCopyCount)...)
+	}
+	require.Len(t, listAdmitted(nodes, requests...), len(requests))
+	require.Len(t, nodes[3].Inbound.copies, sourceCopyCount+1)
+}

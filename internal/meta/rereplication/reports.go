@@ -28,7 +28,10 @@ type nodeState struct {
 	bytesCopied        int64
 	receivedAt, sentAt time.Duration
 	// sentSecondCopyAt is the last sentAt at which the node was the source of a second copy.
-	sentSecondCopyAt time.Duration
+	sentSecondCopyAt                          time.Duration
+	inboundSecondCopies, outboundSecondCopies busyPeriod
+	// returnedAt is when the node last became live after it was down.
+	returnedAt time.Duration
 	// held is the last wire.RebuildReport.Held, and heldRun the run that sent it, or 0.
 	held    []model.PartitionID
 	heldRun model.RunID
@@ -196,6 +199,9 @@ func (s *Scheduler) GetReport(node model.NodeID) *wire.RebuildReport { return s.
 
 // ResetReport follows the registration of node's next run.
 func (s *Scheduler) ResetReport(node model.NodeID) { s.nodes[node].report = nil }
+
+// NoteNodeReturn records that node was down, and has become live.
+func (s *Scheduler) NoteNodeReturn(node model.NodeID) { s.nodes[node].returnedAt = s.leader.Now() }
 
 // GetThroughput returns the recent rebuild bytes per second of node, in both directions together.
 func (s *Scheduler) GetThroughput(node model.NodeID) float64 {

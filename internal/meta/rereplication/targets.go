@@ -169,22 +169,20 @@ func toInteger(flag bool) int64 {
 func (c Cluster) scoreTarget(target model.NodeID, request *Request, meanSize int64) targetScore {
 	node, newPeerCount := &c[target], int64(c.countNewPeers(target, request.Holders))
 	isBusy := node.Inbound.isFull(request.Rank, targetCopyCount)
-	aheadCount, _ := node.Inbound.sumAhead(request.Rank)
 	// Incoming bytes count twice, since they decide the duration.
 	load := int64(node.CopyCount)*meanSize + node.StoredBytes + node.IncomingBytes
 	return targetScore{
 		toInteger(node.HasStalledCopy),
 		toInteger(request.Kind == SecondCopy && !node.hasRoom(request.Size)),
-		// A partition that refuses writes does not wait for the best location.
-		toInteger(isBusy && request.Kind == SecondCopy),
+		// A partition that refuses writes takes a better location only if that leaves its source's link mostly busy.
+		toInteger(request.Kind == SecondCopy && node.Inbound.isFull(request.Rank, sourceCopyCount+1)),
 		toInteger(node.CopyCount >= node.maxCopyCount),
 		int64(c.measureOverlap(target, request.Holders, target)),
 		toInteger(!node.holdsGroup(request.group)),
 		toInteger(isBusy),
 		// A second copy starts so early that the absent copies will probably return.
 		toInteger(request.Kind == SecondCopy) * int64(c.measureOverlap(target, request.Excluded, target)),
-		// A target with more running copies than a source has would leave part of their sources' links idle.
-		max(int64(aheadCount), sourceCopyCount-1),
+		node.Inbound.getLevel(request.Rank),
 		load + newPeerCount*load/newPeerDivisor,
 	}
 }
