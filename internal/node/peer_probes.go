@@ -50,6 +50,9 @@ type probeState struct {
 	// unpaddedUntil is largeProbeInterval after an echo that took over a tick, or a large entry. Padding would add to the queue of
 	// such a link, and the replication of such an entry tests the MTU as well.
 	unpaddedUntil time.Duration
+	// roundTrips is a ring of the last round trips, of which there have been roundTripCount.
+	roundTrips     [8]time.Duration
+	roundTripCount int
 }
 
 // insertNode adds node to the sorted set nodes.
@@ -193,6 +196,8 @@ func (n *Node) handleProbe(from model.NodeID, probe *wire.PeerProbe) {
 	if now-probe.SentAt > TickInterval {
 		probes.unpaddedUntil = now + largeProbeInterval
 	}
+	probes.roundTrips[probes.roundTripCount%len(probes.roundTrips)] = now - probe.SentAt
+	probes.roundTripCount++
 	// The oldest probe has waited longest, so later echoes of the same peer add nothing to a report.
 	if !slices.ContainsFunc(report.RoundTrips, func(known wire.PeerDelay) bool { return known.Node == from }) {
 		report.RoundTrips = append(report.RoundTrips, wire.PeerDelay{Node: from, Delay: now - probe.SentAt})
@@ -200,6 +205,13 @@ func (n *Node) handleProbe(from model.NodeID, probe *wire.PeerProbe) {
 	if probes.pending[index].silentSince = now; probe.SentAt >= probes.pending[index].sentAt {
 		probes.pending = slices.Delete(probes.pending, index, index+1)
 	}
+}
+
+// GetRoundTrip returns the median of the recent round trips to peers. It is 0 until enough probes have been answered.
+func (n *Node) GetRoundTrip() time.Duration {
+	sorted := n.health.probes.roundTrips
+	slices.Sort(sorted[:])
+	return sorted[(len(sorted)-1)/2]
 }
 
 // showsProgress reports whether batch answers the entries that a probe queues behind, or has those that an echo queues behind.

@@ -164,6 +164,7 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 			startRouting()
 		}
 		s.node.Tick()
+		s.updateBatchInterval()
 	})
 	s.postEvent(func() {}) // The first iteration flushes what Start has produced.
 	go s.runLoop()

@@ -76,9 +76,12 @@ func (w *waiter) countPoll(now time.Duration) {
 	}
 }
 
+// mayBlockThread reports whether the loop waits in the kernel, with its processor.
+func (w *waiter) mayBlockThread() bool { return w.isBusy && w.hasProcessors }
+
 // waitForEvents returns the events of set in a prefix of buffer, which may be empty.
 func (w *waiter) waitForEvents(set int, buffer []unix.EpollEvent) []unix.EpollEvent {
-	if w.isBusy && w.hasProcessors {
+	if w.mayBlockThread() {
 		return collectEvents(set, buffer, blockingTimeoutMilliseconds)
 	}
 	if !w.hasProcessors {
