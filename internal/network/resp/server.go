@@ -55,7 +55,7 @@ type limits struct {
 	requestTimeout time.Duration
 	// clientTimeout is how long a client may take to send one command, or to accept one writeSize of replies.
 	clientTimeout time.Duration
-	// evictionDelay is the age from which a connection without authentication yields to a new one at the connection limit.
+	// evictionDelay is the age from which a connection without authentication yields to a new one at the connection limit, which waits that long.
 	evictionDelay time.Duration
 	// shutdownTimeout is how long Close waits for outcomes, and then again for clients to accept replies.
 	shutdownTimeout time.Duration
@@ -177,7 +177,7 @@ func (s *Server) handleSocket(socket net.Conn, port portKind) {
 	if credential := s.endpoint.Credential; credential != nil {
 		socket = client.startTLS(credential.NewServerConfig(tls.NoClientCert))
 	}
-	id, isAdmitted := s.addConnection(client)
+	id, isAdmitted := s.waitForAdmission(client)
 	if !isAdmitted {
 		_ = socket.SetDeadline(time.Now().Add(s.limits.shutdownTimeout)) // The write may begin with a TLS handshake.
 		client.AllowEviction(refusalEvictionDelay)
