@@ -31,6 +31,7 @@ The first use of `MOVED` [reordered pipelines](moved-reorders-pipeline.md), so t
 | A first write is redirected, the slot moves again, and the second write runs before the resend | For 20 s the connection gives that slot the same `MOVED` or an error |
 | go-redis resends only those queued commands of a transaction that got `MOVED` | Only `EXEC` is redirected |
 | The resend of a transaction lacks its `WATCH` | Nothing is redirected from `WATCH` to `EXEC` |
+| redis-py counts the `MOVED` of an `EXEC` as a retry. With the documented `Retry(NoBackoff(), 0)`, 36 of 60 transactions after a drain raised it in the first version | Its transactions are forwarded |
 
 No rule without a time exists for the third: a node cannot see the end of a pipeline. Repeating `MOVED` for good makes redis-py and node-redis loop on a pooled connection once the slot has returned.
 Repeating it for a time only moves the boundary, since the last repetition is a redirection too. An error is not resent, so it needs no protection of its own.

@@ -23,6 +23,16 @@ func (s *session) isIORedis() bool { return strings.HasPrefix(s.labels.libraryNa
 
 func (s *session) isRedisPy() bool { return strings.HasPrefix(s.labels.libraryName, "redis-py") }
 
+// followsRedirectedExec is false for redis-py, which counts that MOVED as a retry, and so raises it for each moved slot if its resends
+// are off. On an isolated node the transaction would fail anyway.
+func (c *connection) followsRedirectedExec() bool {
+	if !c.isRedisPy() {
+		return true
+	}
+	table := c.server.slotHistory.table.Load()
+	return table != nil && table.isIsolated
+}
+
 // resendRule says after which errors a library's resend would repeat or reorder other commands.
 type resendRule uint8
 

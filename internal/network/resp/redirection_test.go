@@ -160,6 +160,13 @@ func TestTransactionIsRedirectedAsAWhole(t *testing.T) {
 	require.Zero(t, f.cluster.GetApplyCount(key))
 }
 
+func TestTransactionOfRedisPyIsNotRedirected(t *testing.T) {
+	f := startClusterPortFixture(t)
+	client := f.dialClusterPort().sendHandshake("CLIENT SETINFO LIB-NAME redis-py")
+	client.sendInput("MULTI\nSET %s a\nEXEC\n", f.cluster.FindKey(1))
+	client.requireLines(`\+OK`, queued, `\*1`, `\+OK`)
+}
+
 func TestTransactionWithAWatchIsNotRedirected(t *testing.T) {
 	f := startClusterPortFixture(t)
 	client, key := f.dialClusterPort(), f.cluster.FindKey(1)

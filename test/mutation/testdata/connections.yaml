@@ -102,8 +102,8 @@
   test: TestOnlyTheClusterPortRedirects
 - name: watched_transaction_is_not_redirected
   file: network/resp/transaction.go
-  text: '} else if open.Watches == nil {'
-  replacement: '} else {'
+  text: 'open.Watches == nil && c.followsRedirectedExec()'
+  replacement: 'c.followsRedirectedExec()'
   package: network/resp
   test: TestTransactionWithAWatchIsNotRedirected
 - name: moved_slot_is_forwarded_at_first
