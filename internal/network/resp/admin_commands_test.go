@@ -4,10 +4,15 @@ import (
 	"testing"
 
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestCommandsOfRedisCLIAdminModesExist(t *testing.T) {
+	sockettest.Run(t, testCommandsOfRedisCLIAdminModesExist)
+}
+
+func testCommandsOfRedisCLIAdminModesExist(t *testing.T) {
 	f := startFixture(t)
 	client := f.dialServer()
 	client.sendInput("SET %s abc\nSET %s x\nSET %s x\nDBSIZE\n", f.cluster.FindKey(0), f.cluster.FindKey(1), f.cluster.FindKey(3))
@@ -19,7 +24,7 @@ func TestCommandsOfRedisCLIAdminModesExist(t *testing.T) {
 // Clients add up the counts of all nodes, and none of those would include the partition.
 func TestKeyCountFailsWhileAPartitionHasNoServer(t *testing.T) {
 	for prefix, state := range map[string]wire.RouteState{"UNAVAILABLE": wire.RouteUnavailable, "TRYAGAIN": wire.RouteReconfiguring} {
-		t.Run(prefix, func(t *testing.T) {
+		sockettest.RunSubtest(t, prefix, func(t *testing.T) {
 			f := startFixture(t)
 			client := f.dialServer()
 			client.sendInput("SET %s value\n", f.cluster.FindKey(1))

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"crypto/tls"
 	"io"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +18,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
 )
@@ -32,31 +32,36 @@ type secureFixture struct {
 
 // startSecureServer has no nodes behind it, so only commands without keys succeed.
 func startSecureServer(t *testing.T, limits limits) *secureFixture {
-	t.Parallel()
 	cluster := credentialstest.NewCluster(t)
-	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
-	require.NoError(t, err)
-	server := newTestServer(cluster,
+	listener := porttest.OpenListener(t)
+	server := newTestServer(t, cluster,
 		&transport.Endpoint{ClusterID: cluster.ID, Name: "n0", Credential: credentialstest.Load(t, cluster, "n0")}, limits, clock.Now)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Close)
 	f := &secureFixture{
 		t: t, address: listener.Addr().String(), authorityFile: filepath.Join(cluster.GetCredentialsDirectory(), credentials.AuthorityFile),
 	}
+	var err error
 	f.tlsConfig, f.password, err = credentials.LoadRESPClient(cluster)
 	require.NoError(t, err)
+	f.tlsConfig.ServerName = "127.0.0.1"
 	return f
 }
 
 func (f *secureFixture) dialServer() *rawClient {
-	socket, err := tls.Dial("tcp", f.address, f.tlsConfig)
+	plain, err := sockettest.Dial(f.t.Context(), f.address)
 	require.NoError(f.t, err)
+	socket := tls.Client(plain, f.tlsConfig)
 	require.NoError(f.t, socket.SetDeadline(time.Now().Add(routertest.Timeout)))
 	f.t.Cleanup(func() { _ = socket.Close() })
 	return &rawClient{t: f.t, socket: socket, reader: bufio.NewReader(socket)}
 }
 
 func TestCommandsAreRefusedUntilAuthSucceeds(t *testing.T) {
+	sockettest.Run(t, testCommandsAreRefusedUntilAuthSucceeds)
+}
+
+func testCommandsAreRefusedUntilAuthSucceeds(t *testing.T) {
 	f := startSecureServer(t, defaultLimits)
 	client := f.dialServer()
 	client.sendInput("SET key value\r\nPING\r\nINFO\r\nHELLO 3\r\nAUTH wrong\r\nAUTH ada %s\r\nHELLO 3 AUTH default wrong\r\nGET key\r\n",
@@ -68,6 +73,10 @@ func TestCommandsAreRefusedUntilAuthSucceeds(t *testing.T) {
 }
 
 func TestUnauthenticatedConnectionIsLimitedInCommands(t *testing.T) {
+	sockettest.Run(t, testUnauthenticatedConnectionIsLimitedInCommands)
+}
+
+func testUnauthenticatedConnectionIsLimitedInCommands(t *testing.T) {
 	client := startSecureServer(t, defaultLimits).dialServer()
 	client.sendInput("%s", strings.Repeat("AUTH wrong\r\n", 2*maxUnauthenticatedCommands))
 	replies, err := io.ReadAll(client.reader)
@@ -77,6 +86,10 @@ func TestUnauthenticatedConnectionIsLimitedInCommands(t *testing.T) {
 
 // The refusal precedes the end of the command, so the node holds none of its further arguments.
 func TestUnauthenticatedCommandIsLimitedInMemory(t *testing.T) {
+	sockettest.Run(t, testUnauthenticatedCommandIsLimitedInMemory)
+}
+
+func testUnauthenticatedCommandIsLimitedInMemory(t *testing.T) {
 	f := startSecureServer(t, defaultLimits)
 	argument := "$4096\r\n" + strings.Repeat("k", 4096) + "\r\n"
 	for _, name := range []string{"WATCH", "CLIENT", "HELLO"} {
@@ -87,17 +100,21 @@ func TestUnauthenticatedCommandIsLimitedInMemory(t *testing.T) {
 }
 
 func TestPlaintextAndSilentClientsAreDisconnected(t *testing.T) {
-	limits := defaultLimits
-	limits.clientTimeout = 100 * time.Millisecond
-	f := startSecureServer(t, limits)
+	sockettest.Run(t, testPlaintextAndSilentClientsAreDisconnected)
+}
+
+func testPlaintextAndSilentClientsAreDisconnected(t *testing.T) {
+	f := startSecureServer(t, defaultLimits)
 	for _, input := range []string{"", "AUTH " + f.password + "\r\nPING\r\n"} {
-		socket, err := net.Dial("tcp", f.address)
+		socket, err := sockettest.Dial(t.Context(), f.address)
 		require.NoError(t, err)
 		defer socket.Close()
 		require.NoError(t, socket.SetDeadline(time.Now().Add(routertest.Timeout)))
 		_, err = io.WriteString(socket, input)
 		require.NoError(t, err)
+		start := time.Now()
 		replies, err := io.ReadAll(socket)
+		require.LessOrEqual(t, time.Since(start), defaultLimits.clientTimeout+lingerTimeout)
 		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 		require.NotContains(t, string(replies), "OK")
 	}

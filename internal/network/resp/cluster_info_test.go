@@ -5,10 +5,15 @@ import (
 	"testing"
 
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestClusterInfoCountsTheSlotsWithoutAServer(t *testing.T) {
+	sockettest.Run(t, testClusterInfoCountsTheSlotsWithoutAServer)
+}
+
+func testClusterInfoCountsTheSlotsWithoutAServer(t *testing.T) {
 	f := startFixture(t)
 	client := f.newRedisClient()
 	waitForInfo := func(state, counts string) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -49,6 +50,10 @@ func (f *fixture) waitForSlotOwners(client *redis.Client, expected ...model.Node
 }
 
 func TestClusterCommandsFollowTheRoutes(t *testing.T) {
+	sockettest.Run(t, testClusterCommandsFollowTheRoutes)
+}
+
+func testClusterCommandsFollowTheRoutes(t *testing.T) {
 	f, ctx := startFixture(t), t.Context()
 	client := f.newRedisClient()
 	f.waitForSlotOwners(client, 0, 1, 2)
@@ -68,6 +73,10 @@ func TestClusterCommandsFollowTheRoutes(t *testing.T) {
 }
 
 func TestSlotsOmitAnUnreachableNodeBeforeTheRoutesChange(t *testing.T) {
+	sockettest.Run(t, testSlotsOmitAnUnreachableNodeBeforeTheRoutesChange)
+}
+
+func testSlotsOmitAnUnreachableNodeBeforeTheRoutesChange(t *testing.T) {
 	f := startFixture(t)
 	f.cluster.Nodes[1].Stop()
 	f.dialServer().sendInput("GET %s\n", f.cluster.FindKey(1))
@@ -75,6 +84,10 @@ func TestSlotsOmitAnUnreachableNodeBeforeTheRoutesChange(t *testing.T) {
 }
 
 func TestEveryNodePushesAMigrationUnderOneID(t *testing.T) {
+	sockettest.Run(t, testEveryNodePushesAMigrationUnderOneID)
+}
+
+func testEveryNodePushesAMigrationUnderOneID(t *testing.T) {
 	first := startFixture(t)
 	var clients []*rawClient
 	for _, f := range []*fixture{first, startServer(t, first.cluster, defaultLimits)} {
@@ -98,6 +111,10 @@ func TestEveryNodePushesAMigrationUnderOneID(t *testing.T) {
 }
 
 func TestCommandDescribesTheTable(t *testing.T) {
+	sockettest.Run(t, testCommandDescribesTheTable)
+}
+
+func testCommandDescribesTheTable(t *testing.T) {
 	commands, err := startFixture(t).newRedisClient().Command(t.Context()).Result()
 	require.NoError(t, err)
 	require.Len(t, commands, len(commandSpecs))
@@ -111,6 +128,10 @@ func TestCommandDescribesTheTable(t *testing.T) {
 }
 
 func TestClientNameLastsUntilReset(t *testing.T) {
+	sockettest.Run(t, testClientNameLastsUntilReset)
+}
+
+func testClientNameLastsUntilReset(t *testing.T) {
 	client := startFixture(t).dialServer()
 	client.sendInput("CLIENT SETNAME scanner\nCLIENT SETNAME \"a b\"\nCLIENT SETINFO LIB-VER 7\nCLIENT GETNAME\nCLIENT KILL x\n" +
 		"CLIENT SETNAME\nRESET\nCLIENT GETNAME\n")
@@ -132,6 +153,10 @@ func (f *fixture) waitForServer(partition model.PartitionID, server int) {
 }
 
 func TestClusterNodesHasThisNodeWithoutSlots(t *testing.T) {
+	sockettest.Run(t, testClusterNodesHasThisNodeWithoutSlots)
+}
+
+func testClusterNodesHasThisNodeWithoutSlots(t *testing.T) {
 	f, ctx := startFixture(t), t.Context()
 	client := f.newRedisClient()
 	f.movePartition(0, 1)
@@ -142,8 +167,12 @@ func TestClusterNodesHasThisNodeWithoutSlots(t *testing.T) {
 }
 
 func TestClusterShardsHasOnlyTheTLSPortOfASecureNode(t *testing.T) {
+	sockettest.Run(t, testClusterShardsHasOnlyTheTLSPortOfASecureNode)
+}
+
+func testClusterShardsHasOnlyTheTLSPortOfASecureNode(t *testing.T) {
 	f := startSecureServer(t, defaultLimits)
-	client := redis.NewClient(&redis.Options{Addr: f.address, TLSConfig: f.tlsConfig, Password: f.password, ReadTimeout: routertest.Timeout})
+	client := newRedisClient(t, &redis.Options{Addr: f.address, TLSConfig: f.tlsConfig, Password: f.password})
 	defer client.Close()
 	shards := fmt.Sprint(client.Do(t.Context(), "CLUSTER", "SHARDS").Val())
 	require.Contains(t, shards, " tls-port:")

@@ -5,16 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 )
 
 func TestSetsOfOneKeyInOneInputNeedOneCommit(t *testing.T) {
+	sockettest.Run(t, testSetsOfOneKeyInOneInputNeedOneCommit)
+}
+
+func testSetsOfOneKeyInOneInputNeedOneCommit(t *testing.T) {
 	client := startFixture(t).dialServer()
 	client.sendInput("SET key first\nSET other value\nSET key second\nGET key\n")
 	client.requireLines(`\+OK`, `\+OK`, `\+OK`, `\$6`, "second")
@@ -23,6 +27,10 @@ func TestSetsOfOneKeyInOneInputNeedOneCommit(t *testing.T) {
 }
 
 func TestCommandIsAnsweredWhileItsSuccessorIsIncomplete(t *testing.T) {
+	sockettest.Run(t, testCommandIsAnsweredWhileItsSuccessorIsIncomplete)
+}
+
+func testCommandIsAnsweredWhileItsSuccessorIsIncomplete(t *testing.T) {
 	client := startFixture(t).dialServer()
 	for range 2 { // The routes and the connection to the node exist the second time.
 		client.sendInput("SET key value\nEXISTS k")
@@ -33,16 +41,19 @@ func TestCommandIsAnsweredWhileItsSuccessorIsIncomplete(t *testing.T) {
 }
 
 func TestWriteToAFullSocketNeitherBlocksNorLosesBytes(t *testing.T) {
+	sockettest.Run(t, testWriteToAFullSocketNeitherBlocksNorLosesBytes)
+}
+
+func testWriteToAFullSocketNeitherBlocksNorLosesBytes(t *testing.T) {
 	f := startFixture(t)
-	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
-	require.NoError(t, err)
+	listener := porttest.OpenListener(t)
 	defer listener.Close()
-	sender, err := net.Dial("tcp", listener.Addr().String())
+	sender, err := sockettest.Dial(t.Context(), listener.Addr().String())
 	require.NoError(t, err)
 	receiver, err := listener.Accept()
 	require.NoError(t, err)
 	defer receiver.Close()
-	socket := newClientSocket(f.server, &transport.QuotaConn{Socket: sender.(*net.TCPConn)}, nil)
+	socket := newClientSocket(f.server, &transport.QuotaConn{Socket: sender.(transport.Socket)}, nil)
 	var expected []byte
 	for extraCount := 0; extraCount < 3; {
 		chunk := bytes.Repeat(fmt.Append(nil, len(expected)), 1000)

@@ -11,9 +11,14 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 func TestSlowScanAdvancesBesideOtherScans(t *testing.T) {
+	sockettest.Run(t, testSlowScanAdvancesBesideOtherScans)
+}
+
+func testSlowScanAdvancesBesideOtherScans(t *testing.T) {
 	f := startServer(t, routertest.Start(t, 1), defaultLimits)
 	first, second, ctx := f.newRedisClient(), f.newRedisClient(), t.Context()
 	for _, key := range []string{"a", "b", "c"} {
@@ -64,6 +69,10 @@ func TestCursorsOfLongKeysHoldBoundedMemory(t *testing.T) {
 }
 
 func TestLongPatternShortensThePage(t *testing.T) {
+	sockettest.Run(t, testLongPatternShortensThePage)
+}
+
+func testLongPatternShortensThePage(t *testing.T) {
 	client, ctx := startServer(t, routertest.Start(t, 1), defaultLimits).newRedisClient(), t.Context()
 	for index := range 100 {
 		require.NoError(t, client.Set(ctx, fmt.Sprintf("%04096d", index), "", 0).Err())

@@ -6,9 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 func TestCommandOnSeveralKeysNeedsTheDefinition(t *testing.T) {
+	sockettest.Run(t, testCommandOnSeveralKeysNeedsTheDefinition)
+}
+
+func testCommandOnSeveralKeysNeedsTheDefinition(t *testing.T) {
 	f := startFixture(t)
 	f.server.RequireDefinition()
 	client := f.dialServer()

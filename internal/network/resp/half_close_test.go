@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"net"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
 	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
@@ -44,7 +44,7 @@ func runHiddenClose(t *testing.T, limits limits, readCount int, isFullClose bool
 	client.sendInput("EXISTS %s\n%sSET %s old\n", f.cluster.FindKey(1), strings.Repeat(read, readCount), key)
 	f.cluster.Nodes[1].WaitForRequests(1)
 	client.fillSocket(fmt.Sprintf("GET %s\n", f.cluster.FindKey(3)))
-	require.NoError(t, client.socket.(*net.TCPConn).CloseWrite())
+	require.NoError(t, client.socket.(transport.Socket).CloseWrite())
 	if isFullClose {
 		require.NoError(t, client.socket.Close())
 	}
@@ -75,6 +75,10 @@ func TestHalfCloseWithoutMemoryToReadAhead(t *testing.T) {
 
 // The client stays connected, and its packets are those of TestHalfCloseWithoutMemoryToReadAhead.
 func TestStalledPipelineOfAConnectedClientWithoutMemoryToReadAhead(t *testing.T) {
+	sockettest.Run(t, testStalledPipelineOfAConnectedClientWithoutMemoryToReadAhead)
+}
+
+func testStalledPipelineOfAConnectedClientWithoutMemoryToReadAhead(t *testing.T) {
 	limits := defaultLimits
 	limits.readAheadBytes = 0
 	f := startWithoutTimeout(t, limits)
@@ -101,6 +105,10 @@ func TestFullCloseAbandonsWritesWithoutMemoryToReadAhead(t *testing.T) {
 }
 
 func TestAdvancingPipelineOfHalfClosedClientStartsNoLateWrite(t *testing.T) {
+	sockettest.Run(t, testAdvancingPipelineOfHalfClosedClientStartsNoLateWrite)
+}
+
+func testAdvancingPipelineOfHalfClosedClientStartsNoLateWrite(t *testing.T) {
 	f := startWithoutTimeout(t, defaultLimits)
 	const readCount = 10 * maxPendingGets
 	halfClosed, releaseReads := context.WithCancel(t.Context())
@@ -112,7 +120,7 @@ func TestAdvancingPipelineOfHalfClosedClientStartsNoLateWrite(t *testing.T) {
 	})
 	client, key := f.dialServer(), f.cluster.FindKey(2)
 	client.sendInput("%sSET %s old\n", strings.Repeat(fmt.Sprintf("GET %s\n", f.cluster.FindKey(1)), readCount), key)
-	require.NoError(t, client.socket.(*net.TCPConn).CloseWrite())
+	require.NoError(t, client.socket.(transport.Socket).CloseWrite())
 	releaseReads()
 	client.skipLines(readCount + 1)
 	f.requireNeverApplied(key)
@@ -133,16 +141,20 @@ func TestAdvancingPipelineHidesNoHalfClose(t *testing.T) {
 	})
 	client, key, read := f.dialServer(), f.cluster.FindKey(2), fmt.Sprintf("GET %s\n", f.cluster.FindKey(1))
 	client.sendInput("%sSET %s old\n%s", strings.Repeat(read, readCount), key, strings.Repeat(read, trailingBytes/len(read)))
-	require.NoError(t, client.socket.(*net.TCPConn).CloseWrite())
+	require.NoError(t, client.socket.(transport.Socket).CloseWrite())
 	releaseReads()
 	client.skipLines(math.MaxInt)
 	f.requireNeverApplied(key)
 }
 
 func TestWaitOfAWriteCountsFromAnEarlierHalfClose(t *testing.T) {
+	sockettest.Run(t, testWaitOfAWriteCountsFromAnEarlierHalfClose)
+}
+
+func testWaitOfAWriteCountsFromAnEarlierHalfClose(t *testing.T) {
 	f := startFixture(t)
 	client, socket := f.connectSocket()
-	require.NoError(t, client.socket.(*net.TCPConn).CloseWrite())
+	require.NoError(t, client.socket.(transport.Socket).CloseWrite())
 	_, err := socket.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
 	gate := writeGate{pipeline: &pipeline{client: socket}, lateTime: math.MaxInt64}
@@ -160,9 +172,7 @@ func TestBacklogOfAFastPipelineStaysRecent(t *testing.T) {
 
 // connectSocket returns both ends of a connection that the server does not serve.
 func (f *fixture) connectSocket() (*rawClient, *clientSocket) {
-	listener, err := net.Listen("tcp", porttest.ReserveAddress(f.t))
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { _ = listener.Close() })
+	listener := porttest.OpenListener(f.t)
 	f.address = listener.Addr().String()
 	client := f.dialServer()
 	accepted, err := transport.NewQuota(1).LimitListener(listener).Accept()
@@ -176,6 +186,7 @@ func (f *fixture) connectBackloggedSocket() *clientSocket {
 	client, socket := f.connectSocket()
 	_, err := socket.QuotaConn.Write([]byte("+OK\r\n"))
 	require.NoError(f.t, err)
+	client.requireLines(`\+OK`)
 	client.sendInput("%s", strings.Repeat("v", openWindowBytes))
 	routertest.WaitUntil(f.t, func() bool {
 		info, err := readTCPInfo(socket)
@@ -187,11 +198,11 @@ func (f *fixture) connectBackloggedSocket() *clientSocket {
 func TestLateWriteIsRefusedWithoutMemoryToReadAhead(t *testing.T) {
 	limits := defaultLimits
 	limits.readAheadBytes = 0
-	t.Run("write waits after it was parsed", func(t *testing.T) {
+	sockettest.RunSubtest(t, "write waits after it was parsed", func(t *testing.T) {
 		gate := writeGate{pipeline: &pipeline{client: startServer(t, routertest.Start(t, 6), limits).connectBackloggedSocket()}}
 		require.ErrorIs(t, gate.CheckAttempt(clock.Now()), errUnobservable)
 	})
-	t.Run("write waits in the receive buffer", func(t *testing.T) {
+	sockettest.RunSubtest(t, "write waits in the receive buffer", func(t *testing.T) {
 		socket := startServer(t, routertest.Start(t, 6), limits).connectBackloggedSocket()
 		socket.checkClose(clock.Now() - limits.getLateAge())
 		gate := writeGate{pipeline: &pipeline{client: socket}, lateTime: math.MaxInt64}
@@ -200,12 +211,20 @@ func TestLateWriteIsRefusedWithoutMemoryToReadAhead(t *testing.T) {
 }
 
 func TestAcknowledgementIsNoEvidenceBesideUnreadInput(t *testing.T) {
+	sockettest.Run(t, testAcknowledgementIsNoEvidenceBesideUnreadInput)
+}
+
+func testAcknowledgementIsNoEvidenceBesideUnreadInput(t *testing.T) {
 	socket := startFixture(t).connectBackloggedSocket()
 	socket.input.mutex.Lock() // readAhead then takes no memory, which only a served connection would release.
 	require.Equal(t, presencePending, socket.getPresence(clock.Now()))
 }
 
 func TestReadAheadProvesNothingWhileAStalledReadKeepsItOut(t *testing.T) {
+	sockettest.Run(t, testReadAheadProvesNothingWhileAStalledReadKeepsItOut)
+}
+
+func testReadAheadProvesNothingWhileAStalledReadKeepsItOut(t *testing.T) {
 	socket := startFixture(t).connectBackloggedSocket()
 	socket.input.mutex.Lock() // As in a Read whose thread gets no CPU time.
 	isComplete := make(chan bool, 1)

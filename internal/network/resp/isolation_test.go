@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -24,6 +25,10 @@ func (c *rawClient) waitForReply(key, prefix string) {
 }
 
 func TestIsolatedNodeGivesUpItsSlots(t *testing.T) {
+	sockettest.Run(t, testIsolatedNodeGivesUpItsSlots)
+}
+
+func testIsolatedNodeGivesUpItsSlots(t *testing.T) {
 	f := startFixture(t)
 	observer := f.newRedisClient()
 	f.waitForSlotOwners(observer, 0, 1, 2)
@@ -32,7 +37,6 @@ func TestIsolatedNodeGivesUpItsSlots(t *testing.T) {
 	for _, member := range f.cluster.Members {
 		member.Freeze()
 	}
-	f.enableRequestTimeout()
 	failRequest := func(partition model.PartitionID) {
 		standalone.waitForReply(string(f.cluster.FindKey(partition)), "-UNAVAILABLE")
 	}
@@ -54,12 +58,15 @@ func TestIsolatedNodeGivesUpItsSlots(t *testing.T) {
 }
 
 func TestNodeThatIsCutFromAllServersDoesNotAdvertiseItself(t *testing.T) {
+	sockettest.Run(t, testNodeThatIsCutFromAllServersDoesNotAdvertiseItself)
+}
+
+func testNodeThatIsCutFromAllServersDoesNotAdvertiseItself(t *testing.T) {
 	f := startFixture(t)
 	f.cluster.SetRoute(0, wire.RouteWritable, 1)
 	f.cluster.SetRoute(3, wire.RouteWritable, 1)
 	f.cluster.Nodes[1].Stop()
 	f.cluster.Nodes[2].Stop()
-	f.enableRequestTimeout()
 	client := f.dialServer()
 	for range 2 { // Each pass takes one request timeout, which outlasts a failover.
 		client.sendInput("GET %s\nGET %s\n", f.cluster.FindKey(1), f.cluster.FindKey(2))

@@ -9,18 +9,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestGoRedisResendsNoPipeline(t *testing.T) {
+	sockettest.Run(t, testGoRedisResendsNoPipeline)
+}
+
+func testGoRedisResendsNoPipeline(t *testing.T) {
 	f := startFixture(t)
 	f.cluster.SetRoute(0, wire.RouteReadOnly, 0)
 	f.server.sharedBytes.Add(defaultLimits.sharedBytes)
 	defer f.server.sharedBytes.Add(-defaultLimits.sharedBytes)
 	ctx, key := t.Context(), string(f.cluster.FindKey(1))
 	for _, options := range []*redis.Options{{Addr: f.address}, {Addr: f.address, DisableIdentity: true, Protocol: 2}} {
-		options.ReadTimeout = routertest.Timeout
-		client := redis.NewClient(options)
+		client := newRedisClient(t, options)
 		defer client.Close()
 		for prefix, valueSize := range map[string]int{"READONLY": 1, "TRYAGAIN": 2 * privateBytes} {
 			require.NoError(t, client.Set(ctx, key, "value", 0).Err())
@@ -36,9 +40,11 @@ func TestGoRedisResendsNoPipeline(t *testing.T) {
 }
 
 func TestOnlyUnsafeResendsChangeAPrefix(t *testing.T) {
-	limits := defaultLimits
-	limits.requestTimeout /= 40
-	f := startServer(t, routertest.Start(t, 1), limits)
+	sockettest.Run(t, testOnlyUnsafeResendsChangeAPrefix)
+}
+
+func testOnlyUnsafeResendsChangeAPrefix(t *testing.T) {
+	f := startServer(t, routertest.Start(t, 1), defaultLimits)
 	f.cluster.SetRoute(0, wire.RouteReconfiguring, 0)
 	for library, pipelined := range map[string]string{`""`: "-TRYAGAIN .*", "redis-py": "-TRYAGAIN: .*"} {
 		client := f.dialServer()
@@ -51,9 +57,11 @@ func TestOnlyUnsafeResendsChangeAPrefix(t *testing.T) {
 
 // The cluster client of ioredis resends a refused command 100 ms later, to any node, whether or not it was in a pipeline.
 func TestIORedisGetsNoResendablePrefix(t *testing.T) {
-	limits := defaultLimits
-	limits.requestTimeout /= 40
-	f := startServer(t, routertest.Start(t, 1), limits)
+	sockettest.Run(t, testIORedisGetsNoResendablePrefix)
+}
+
+func testIORedisGetsNoResendablePrefix(t *testing.T) {
+	f := startServer(t, routertest.Start(t, 1), defaultLimits)
 	f.cluster.SetRoute(0, wire.RouteReconfiguring, 0)
 	client := f.dialServer()
 	client.sendInput("CLIENT SETINFO LIB-NAME ioredis\nSET key value\nPING\n")
@@ -64,12 +72,20 @@ func TestIORedisGetsNoResendablePrefix(t *testing.T) {
 
 // go-redis 9.7 reads no further reply of a transaction whose first is an error.
 func TestGoRedisLearnsOfRefusedMultiFromExec(t *testing.T) {
+	sockettest.Run(t, testGoRedisLearnsOfRefusedMultiFromExec)
+}
+
+func testGoRedisLearnsOfRefusedMultiFromExec(t *testing.T) {
 	client := startFixture(t).dialServer()
 	client.sendInput("%sSET key value\nEXEC\nEXISTS key\nSELECT 1\nMULTI\nEXEC\n", encodeCommand("multi", "argument"))
 	client.requireLines(`\+OK`, inTransaction, "-EXECABORT .*", ":0", "-ERR .*", `\+OK`, "-EXECABORT .*")
 }
 
 func TestEveryOtherCommandAnswersNoAuth(t *testing.T) {
+	sockettest.Run(t, testEveryOtherCommandAnswersNoAuth)
+}
+
+func testEveryOtherCommandAnswersNoAuth(t *testing.T) {
 	client := startSecureServer(t, defaultLimits).dialServer()
 	for _, command := range []string{"RESET", "EXEC", "DISCARD", "FLUSHALL", "GET", "MULTI\nGET key\nEXEC"} {
 		client.sendInput("%s\n", command)
@@ -81,6 +97,10 @@ func TestEveryOtherCommandAnswersNoAuth(t *testing.T) {
 }
 
 func TestCommandLimitCountsOnlyArguments(t *testing.T) {
+	sockettest.Run(t, testCommandLimitCountsOnlyArguments)
+}
+
+func testCommandLimitCountsOnlyArguments(t *testing.T) {
 	f := startServer(t, routertest.Start(t, 1), defaultLimits)
 	client, key := f.dialServer(), strings.Repeat("k", maxCommandBytes/maxArgumentCount-1)
 	client.sendInput("%s", encodeCommand(append([]string{"EXISTS"}, slices.Repeat([]string{key}, maxArgumentCount)...)...))

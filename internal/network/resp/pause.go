@@ -34,8 +34,8 @@ type pauseDetector struct {
 	// observedAt is a recent clock reading, and continuedAt the one at the last SIGCONT.
 	observedAt, continuedAt atomic.Int64
 	current                 atomic.Pointer[period]
-	// gapMutex makes all goroutines wait for the verdict on a gap.
-	gapMutex sync.Mutex
+	// gapSemaphore makes all goroutines wait for the verdict on a gap. Its holder sleeps, so a mutex would stop a simulated clock.
+	gapSemaphore chan struct{}
 }
 
 // runningDetectors has a key for each *pauseDetector whose context has not ended.
@@ -57,7 +57,7 @@ func init() {
 
 // startPauseDetector returns a detector that observes readClock until ctx ends.
 func startPauseDetector(ctx context.Context, readClock func() time.Duration) *pauseDetector {
-	d := &pauseDetector{readClock: readClock}
+	d := &pauseDetector{readClock: readClock, gapSemaphore: make(chan struct{}, 1)}
 	d.observedAt.Store(int64(readClock()))
 	d.startPeriod()
 	runningDetectors.Store(d, nil)
@@ -94,8 +94,8 @@ func (d *pauseDetector) getPeriodAt(now time.Duration) *period {
 }
 
 func (d *pauseDetector) examineGap(start int64) {
-	d.gapMutex.Lock()
-	defer d.gapMutex.Unlock()
+	d.gapSemaphore <- struct{}{}
+	defer func() { <-d.gapSemaphore }()
 	if d.observedAt.Load() >= start+int64(minPauseGap) {
 		return // Another goroutine has examined it.
 	}

@@ -3,7 +3,6 @@ package resp
 import (
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -24,13 +24,13 @@ func (f *fixture) stopClock(gap time.Duration, during func()) {
 	f.clockGate.Lock()
 	defer f.clockGate.Unlock()
 	during()
-	f.server.pauses.observedAt.Store(int64(clock.Now()) + f.clockOffset.Load())
+	f.server.pauses.observedAt.Store(int64(clock.Now()) + f.clockOffset.Load()) // The gap starts now.
 	f.clockOffset.Add(int64(gap))
 }
 
 // newEstablishedSocket returns a socket whose peer stays connected.
 func (f *fixture) newEstablishedSocket() *clientSocket {
-	return newClientSocket(f.server, &transport.QuotaConn{Socket: f.dialServer().socket.(*net.TCPConn)}, f.server.pauses.getPeriod())
+	return newClientSocket(f.server, &transport.QuotaConn{Socket: f.dialServer().socket.(transport.Socket)}, f.server.pauses.getPeriod())
 }
 
 func (c *rawClient) requireClosedWithoutReply() {
@@ -41,6 +41,10 @@ func (c *rawClient) requireClosedWithoutReply() {
 }
 
 func TestIncident56SuspensionClosesConnectionsWithoutRunningTheirCommands(t *testing.T) {
+	sockettest.Run(t, testIncident56SuspensionClosesConnectionsWithoutRunningTheirCommands)
+}
+
+func testIncident56SuspensionClosesConnectionsWithoutRunningTheirCommands(t *testing.T) {
 	f := startFixture(t)
 	idle, established := f.dialServer(), f.dialServer()
 	established.sendInput("PING\n")
@@ -63,6 +67,10 @@ func TestIncident56SuspensionClosesConnectionsWithoutRunningTheirCommands(t *tes
 }
 
 func TestPauseStopsWaitingWrites(t *testing.T) {
+	sockettest.Run(t, testPauseStopsWaitingWrites)
+}
+
+func testPauseStopsWaitingWrites(t *testing.T) {
 	f := startFixture(t)
 	f.cluster.SetRoute(0, wire.RouteReconfiguring, 0)
 	client, key := f.dialServer(), f.cluster.FindKey
@@ -75,7 +83,7 @@ func TestPauseStopsWaitingWrites(t *testing.T) {
 
 func TestShortGapIsAPauseOnlyWithSIGCONT(t *testing.T) {
 	var now atomic.Int64
-	d := &pauseDetector{readClock: func() time.Duration { return time.Duration(now.Load()) }}
+	d := &pauseDetector{readClock: func() time.Duration { return time.Duration(now.Load()) }, gapSemaphore: make(chan struct{}, 1)}
 	d.startPeriod()
 	first := d.getPeriod()
 	d.continuedAt.Store(1) // A signal without a gap.
@@ -86,9 +94,11 @@ func TestShortGapIsAPauseOnlyWithSIGCONT(t *testing.T) {
 	require.Error(t, first.Err())
 }
 
-// The fixtures suspend the detection, and stopClock records a reading in place of the detector.
 func TestIdleProcessIsNotPaused(t *testing.T) {
-	t.Parallel()
+	sockettest.Run(t, testIdleProcessIsNotPaused)
+}
+
+func testIdleProcessIsNotPaused(t *testing.T) {
 	require.Less(t, observationInterval, minPauseGap)
 	var now atomic.Int64
 	d := startPauseDetector(t.Context(), func() time.Duration { return time.Duration(now.Load()) })
@@ -101,6 +111,10 @@ func TestIdleProcessIsNotPaused(t *testing.T) {
 }
 
 func TestBusyNodeKeepsItsClients(t *testing.T) {
+	sockettest.Run(t, testBusyNodeKeepsItsClients)
+}
+
+func testBusyNodeKeepsItsClients(t *testing.T) {
 	f := startFixture(t)
 	client := f.dialServer()
 	client.sendInput("PING\n")
@@ -111,14 +125,16 @@ func TestBusyNodeKeepsItsClients(t *testing.T) {
 
 // The backlog also fills while a node replays its log.
 func TestOldCommandOfClosedClientDoesNotRun(t *testing.T) {
-	t.Parallel()
+	sockettest.Run(t, testOldCommandOfClosedClientDoesNotRun)
+}
+
+func testOldCommandOfClosedClientDoesNotRun(t *testing.T) {
 	f := startServer(t, routertest.Start(t, 6), defaultLimits)
-	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
-	require.NoError(t, err)
+	listener := porttest.OpenListener(t)
 	f.address = listener.Addr().String()
 	closed, connected := f.dialServer(), f.dialServer()
 	closed.sendInput("SET key old\nPING\n")
-	require.NoError(t, closed.socket.(*net.TCPConn).CloseWrite())
+	require.NoError(t, closed.socket.(transport.Socket).CloseWrite())
 	connected.sendInput("SET other value\n")
 	sentAt := clock.Now()
 	routertest.WaitUntil(t, func() bool { return clock.Now()-sentAt > defaultLimits.getLateAge()*5/4 })
@@ -130,16 +146,24 @@ func TestOldCommandOfClosedClientDoesNotRun(t *testing.T) {
 }
 
 func TestWaitingWritesOfClosedClientDoNotRun(t *testing.T) {
+	sockettest.Run(t, testWaitingWritesOfClosedClientDoNotRun)
+}
+
+func testWaitingWritesOfClosedClientDoNotRun(t *testing.T) {
 	f := startFixture(t)
 	f.cluster.SetRoute(0, wire.RouteReconfiguring, 0)
 	client, key := f.dialServer(), f.cluster.FindKey(0)
 	client.sendInput("PUT %s first\nPUT %[1]s second\n", key)
-	require.NoError(t, client.socket.(*net.TCPConn).CloseWrite())
+	require.NoError(t, client.socket.(transport.Socket).CloseWrite())
 	client.requireLines("-TRYAGAIN .*client closed.*", "-TRYAGAIN .*client closed.*")
 	client.requireEOF()
 }
 
 func TestUnreadCommandsOfClosedClientDoNotRun(t *testing.T) {
+	sockettest.Run(t, testUnreadCommandsOfClosedClientDoNotRun)
+}
+
+func testUnreadCommandsOfClosedClientDoNotRun(t *testing.T) {
 	limits := defaultLimits
 	limits.requestTimeout = time.Second
 	f := startServer(t, routertest.Start(t, 6), limits)
@@ -154,8 +178,11 @@ func TestUnreadCommandsOfClosedClientDoNotRun(t *testing.T) {
 }
 
 func TestTimeoutCountsFromArrivalUnlessThePipelineAdvances(t *testing.T) {
+	sockettest.Run(t, testTimeoutCountsFromArrivalUnlessThePipelineAdvances)
+}
+
+func testTimeoutCountsFromArrivalUnlessThePipelineAdvances(t *testing.T) {
 	f := startFixture(t)
-	f.enableRequestTimeout()
 	p, timeout := newPipeline(f.server, nil, f.newEstablishedSocket()), defaultLimits.requestTimeout
 	spec, err := findCommand([]byte("SET"), 2)
 	require.NoError(t, err)

@@ -3,7 +3,6 @@ package resp
 import (
 	"fmt"
 	"io"
-	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,6 +13,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
+	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -49,6 +50,10 @@ func applyToModel(model map[string]string, name string, keys []string, value str
 }
 
 func TestPipelineEqualsSequentialExecutionUnderRetries(t *testing.T) {
+	sockettest.Run(t, testPipelineEqualsSequentialExecutionUnderRetries)
+}
+
+func testPipelineEqualsSequentialExecutionUnderRetries(t *testing.T) {
 	f := startFixture(t)
 	var requestCount atomic.Int64
 	for _, node := range f.cluster.Nodes {
@@ -61,7 +66,8 @@ func TestPipelineEqualsSequentialExecutionUnderRetries(t *testing.T) {
 	}
 	client, model := f.dialServer(), map[string]string{}
 	keyLists := rapid.SliceOfN(rapid.SampledFrom([]string{"a", "b", "c", ""}), 1, 4)
-	propertytest.Check(t, func(t *rapid.T) {
+	// rapid calls the method Deadline of a *testing.T, which panics in a bubble.
+	propertytest.Check(struct{ rapid.TB }{t}, func(t *rapid.T) {
 		var input, expected []byte
 		for index := range rapid.IntRange(1, 80).Draw(t, "commandCount") {
 			name := rapid.SampledFrom([]string{"SET", "GET", "MGET", "DEL", "EXISTS"}).Draw(t, "name")
@@ -84,6 +90,10 @@ func TestPipelineEqualsSequentialExecutionUnderRetries(t *testing.T) {
 }
 
 func TestStalledKeyDelaysNoOtherKeyAndItsWritesShareRequests(t *testing.T) {
+	sockettest.Run(t, testStalledKeyDelaysNoOtherKeyAndItsWritesShareRequests)
+}
+
+func testStalledKeyDelaysNoOtherKeyAndItsWritesShareRequests(t *testing.T) {
 	f := startFixture(t)
 	f.cluster.SetRoute(0, wire.RouteReconfiguring, 0)
 	client, hotKey := f.dialServer(), f.cluster.FindKey(0)
@@ -103,38 +113,28 @@ func TestStalledKeyDelaysNoOtherKeyAndItsWritesShareRequests(t *testing.T) {
 }
 
 func TestCommandsOnFailingKeyShareOneTimeout(t *testing.T) {
-	limits := defaultLimits
-	limits.requestTimeout = 200 * time.Millisecond
-	f := startServer(t, routertest.Start(t, 1), limits)
+	sockettest.Run(t, testCommandsOnFailingKeyShareOneTimeout)
+}
+
+func testCommandsOnFailingKeyShareOneTimeout(t *testing.T) {
+	f, start := startServer(t, routertest.Start(t, 1), defaultLimits), time.Now()
 	f.cluster.SetRoute(0, wire.RouteReconfiguring, 0)
 	client := f.dialServer()
 	client.sendInput("%s", strings.Repeat("PUT key value\n", 500))
 	for range 500 {
 		client.requireLines("-TRYAGAIN .*")
 	}
+	require.InDelta(t, defaultLimits.requestTimeout, time.Since(start), float64(lingerTime))
 }
 
-// A busy machine can delay the write until it is late, and then it must be refused. The second requestTimeout excludes that.
 func TestHalfClosedConnectionReceivesAllReplies(t *testing.T) {
-	const kernelTick = 10 * time.Millisecond // The resolution of the times in TCP_INFO.
-	t.Parallel()
-	for _, requestTimeout := range []time.Duration{defaultLimits.requestTimeout, time.Hour} {
-		limits := defaultLimits
-		limits.requestTimeout = requestTimeout
-		client := startServer(t, routertest.Start(t, 6), limits).dialServer()
-		start := time.Now()
-		client.sendInput("SET key value\nGET key\n")
-		require.NoError(t, client.socket.(*net.TCPConn).CloseWrite())
-		first, err := client.reader.Peek(1)
-		require.NoError(t, err)
-		require.True(t, first[0] == '+' || time.Since(start) >= limits.getLateAge()-kernelTick, "SET was refused before the late age")
-		replies, err := io.ReadAll(client.reader)
-		require.NoError(t, err)
-		expected := `\+OK\r\n\$5\r\nvalue\r\n`
-		if time.Since(start) >= limits.getLateAge()-kernelTick { // A command that is read late ends the connection with its refusal.
-			refusal := "-TRYAGAIN .*" + errAbandoned.Error() + `\r\n`
-			expected += `|\+OK\r\n` + refusal + "|" + refusal + `(\$-1\r\n|` + refusal + ")?"
-		}
-		require.Regexp(t, "^("+expected+")$", string(replies))
-	}
+	sockettest.Run(t, testHalfClosedConnectionReceivesAllReplies)
+}
+
+func testHalfClosedConnectionReceivesAllReplies(t *testing.T) {
+	client := startFixture(t).dialServer()
+	client.sendInput("SET key value\nGET key\n")
+	require.NoError(t, client.socket.(transport.Socket).CloseWrite())
+	client.requireLines(`\+OK`, `\$5`, "value")
+	client.requireEOF()
 }

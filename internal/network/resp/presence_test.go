@@ -3,7 +3,6 @@ package resp
 import (
 	"bytes"
 	"fmt"
-	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,13 +12,18 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
+	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // startWithoutTimeout returns a fixture whose requests outlast the test, and in which partition 0 is reconfiguring.
 func startWithoutTimeout(t *testing.T, limits limits) *fixture {
-	t.Parallel()
+	if sockettest.FindNetwork(t) == nil {
+		t.Parallel()
+	}
 	f := startServer(t, routertest.Start(t, 6), limits)
+	f.server.SetLease(time.Hour)
 	f.cluster.SetRoute(0, wire.RouteReconfiguring, 0)
 	return f
 }
@@ -63,24 +67,32 @@ func TestBlockedPipelineOfClosedClientStartsNoWrite(t *testing.T) {
 		"writes": func(c *rawClient, key []byte) {
 			c.sendInput("%s", strings.Repeat(fmt.Sprintf("DEL %s\n", key), maxPipelineLength))
 		},
-		"scan":         func(c *rawClient, _ []byte) { c.sendInput("SCAN 0\n") },
-		"quit":         func(c *rawClient, _ []byte) { c.sendInput("QUIT\n") },
-		"hidden_close": func(c *rawClient, key []byte) { c.fillSocket(fmt.Sprintf("SET %s old\n", key)) },
+		"scan": func(c *rawClient, _ []byte) { c.sendInput("SCAN 0\n") },
+		"quit": func(c *rawClient, _ []byte) { c.sendInput("QUIT\n") },
 	} {
-		t.Run(name, func(t *testing.T) {
-			f := startWithoutTimeout(t, defaultLimits)
-			client, key := f.sendWaitingWrite(), f.cluster.FindKey(0)
-			sendRest(client, key)
-			f.waitForLateAge()
-			require.NoError(t, client.socket.Close())
-			f.waitForLateAge()
-			f.cluster.SetRoute(0, wire.RouteWritable, 0)
-			f.requireNeverApplied(key)
-		})
+		sockettest.RunSubtest(t, name, func(t *testing.T) { requireNoWriteAfterClose(t, sendRest) })
 	}
+	t.Run("hidden_close", func(t *testing.T) { // Only TCP delivers a close behind the input.
+		requireNoWriteAfterClose(t, func(c *rawClient, key []byte) { c.fillSocket(fmt.Sprintf("SET %s old\n", key)) })
+	})
+}
+
+func requireNoWriteAfterClose(t *testing.T, sendRest func(client *rawClient, key []byte)) {
+	f := startWithoutTimeout(t, defaultLimits)
+	client, key := f.sendWaitingWrite(), f.cluster.FindKey(0)
+	sendRest(client, key)
+	f.waitForLateAge()
+	require.NoError(t, client.socket.Close())
+	f.waitForLateAge()
+	f.cluster.SetRoute(0, wire.RouteWritable, 0)
+	f.requireNeverApplied(key)
 }
 
 func TestBlockedPipelineOfClosedClientRetriesNoWrite(t *testing.T) {
+	sockettest.Run(t, testBlockedPipelineOfClosedClientRetriesNoWrite)
+}
+
+func testBlockedPipelineOfClosedClientRetriesNoWrite(t *testing.T) {
 	f := startWithoutTimeout(t, defaultLimits)
 	f.cluster.Nodes[0].Intercept(func(*wire.Request) *wire.Response { return &wire.Response{Status: wire.StatusTryAgain} })
 	f.cluster.SetRoute(0, wire.RouteWritable, 0)
@@ -88,7 +100,7 @@ func TestBlockedPipelineOfClosedClientRetriesNoWrite(t *testing.T) {
 	client.sendInput("QUIT\n")
 	f.cluster.Nodes[0].WaitForRequests(2)
 	f.waitForLateAge()
-	require.NoError(t, client.socket.(*net.TCPConn).CloseWrite())
+	require.NoError(t, client.socket.(transport.Socket).CloseWrite())
 	client.requireLines("-TRYAGAIN .*client closed.*", ":0", `\+OK`)
 }
 
@@ -96,8 +108,7 @@ func TestBackloggedWriteWithHiddenCloseDoesNotStart(t *testing.T) {
 	for _, valueSize := range []int{3, 2 * openWindowBytes} {
 		t.Run(fmt.Sprint(valueSize), func(t *testing.T) {
 			f := startWithoutTimeout(t, defaultLimits)
-			listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
-			require.NoError(t, err)
+			listener := porttest.OpenListener(t)
 			f.address = listener.Addr().String()
 			closed, connected, key := f.dialServer(), f.dialServer(), f.cluster.FindKey(1)
 			closed.sendInput("%s", encodeCommand("SET", string(key), strings.Repeat("v", valueSize)))
@@ -131,7 +142,7 @@ func TestBufferedWriteWithHiddenCloseDoesNotStart(t *testing.T) {
 
 func TestLongPipelineOfConnectedClientOutlastsAFailover(t *testing.T) {
 	for _, readAheadBytes := range []int64{defaultLimits.readAheadBytes, 0} {
-		t.Run(fmt.Sprint(readAheadBytes), func(t *testing.T) {
+		sockettest.RunSubtest(t, fmt.Sprint(readAheadBytes), func(t *testing.T) {
 			limits := defaultLimits
 			limits.readAheadBytes = readAheadBytes
 			f := startWithoutTimeout(t, limits)

@@ -2,7 +2,6 @@ package resp
 
 import (
 	"fmt"
-	"net"
 	"slices"
 	"testing"
 	"time"
@@ -13,13 +12,13 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // openClusterPort starts the second listener, and gives node i the cluster port 14+i.
 func (f *fixture) openClusterPort() {
-	listener, err := net.Listen("tcp", porttest.ReserveAddress(f.t))
-	require.NoError(f.t, err)
+	listener := porttest.OpenListener(f.t)
 	f.clusterAddress = listener.Addr().String()
 	go func() { _ = f.server.ServeClusterClients(listener) }()
 	f.setClusterPorts(14, 15, 16)
@@ -37,8 +36,6 @@ func (f *fixture) setClusterPorts(ports ...uint16) {
 
 func (f *fixture) dialClusterPort() *rawClient { return f.dialAddress(f.clusterAddress) }
 
-func (f *fixture) advanceClock(duration time.Duration) { f.clockOffset.Add(int64(duration)) }
-
 func startClusterPortFixture(t *testing.T) *fixture {
 	f := startFixture(t)
 	f.openClusterPort()
@@ -50,6 +47,10 @@ func formatMoved(key []byte, port int) string {
 }
 
 func TestOnlyTheClusterPortRedirects(t *testing.T) {
+	sockettest.Run(t, testOnlyTheClusterPortRedirects)
+}
+
+func testOnlyTheClusterPortRedirects(t *testing.T) {
 	f := startClusterPortFixture(t)
 	require.Equal(t, []int{0x31c3, 0x31c3, 12182},
 		[]int{model.ComputeSlot([]byte("123456789")), model.ComputeSlot([]byte("a{123456789}{b}")), model.ComputeSlot([]byte("foo"))})
@@ -66,11 +67,15 @@ func TestOnlyTheClusterPortRedirects(t *testing.T) {
 
 // SCAN returns keys in the order of their slots, so a standalone client can stay within one node's slots.
 func TestProxyPortServesAClientWithTheKeysOfAClusterClientWhileSlotsMove(t *testing.T) {
+	sockettest.Run(t, testProxyPortServesAClientWithTheKeysOfAClusterClientWhileSlotsMove)
+}
+
+func testProxyPortServesAClientWithTheKeysOfAClusterClientWhileSlotsMove(t *testing.T) {
 	f := startClusterPortFixture(t)
 	client := f.dialWithHandshake("client SETINFO LIB-NAME ioredis; client SETINFO LIB-VER 6.2.0")
 	for node := range model.NodeID(3) {
 		f.movePartition(0, node)
-		f.advanceClock(redirectionDelay)
+		time.Sleep(redirectionDelay)
 		for index := range 1000 {
 			if key := fmt.Append(nil, index); f.cluster.Config.GetKeyMap().FindPartition(key) == 0 {
 				client.sendInput("EXISTS %s\n", key)
@@ -81,6 +86,10 @@ func TestProxyPortServesAClientWithTheKeysOfAClusterClientWhileSlotsMove(t *test
 }
 
 func TestClusterPortsAreNamedOnceEveryServingNodeHasOne(t *testing.T) {
+	sockettest.Run(t, testClusterPortsAreNamedOnceEveryServingNodeHasOne)
+}
+
+func testClusterPortsAreNamedOnceEveryServingNodeHasOne(t *testing.T) {
 	f, ctx := startClusterPortFixture(t), t.Context()
 	requireAddresses := func(firstPort int) {
 		var addresses []string
@@ -97,7 +106,7 @@ func TestClusterPortsAreNamedOnceEveryServingNodeHasOne(t *testing.T) {
 	requireAddresses(4)
 	f.movePartition(2, 0)
 	f.movePartition(5, 0)
-	f.advanceClock(maxSlotTableAge)
+	time.Sleep(maxSlotTableAge)
 	requireAddresses(14)
 }
 
@@ -118,11 +127,15 @@ func TestMovedSlotIsForwardedUntilTheRedirectionDelay(t *testing.T) {
 
 // Neither the library nor the earlier keys of a connection matter.
 func TestClusterPortRedirectsAfterAMove(t *testing.T) {
+	sockettest.Run(t, testClusterPortRedirectsAfterAMove)
+}
+
+func testClusterPortRedirectsAfterAMove(t *testing.T) {
 	f := startClusterPortFixture(t)
 	key := f.cluster.FindKey(0)
 	earlier := f.dialClusterPort().sendHandshake("CLIENT SETINFO LIB-NAME redis-py")
 	f.movePartition(0, 2)
-	f.advanceClock(redirectionDelay)
+	time.Sleep(redirectionDelay)
 	for _, client := range []*rawClient{earlier, f.dialClusterPort()} {
 		client.sendInput("SET %s first\nSET %[1]s second\n", key)
 		client.requireLines(formatMoved(key, 16), formatMoved(key, 16))
@@ -133,7 +146,7 @@ func TestClusterPortRedirectsAfterAMove(t *testing.T) {
 // A node cannot tell where a pipeline ends, and a library resends a redirected first write after the second.
 func TestNoCommandOvertakesARedirectedOne(t *testing.T) {
 	for name, nextOwner := range map[string]model.NodeID{"the slot comes to this node": 0, "the slot goes to a third node": 2} {
-		t.Run(name, func(t *testing.T) {
+		sockettest.RunSubtest(t, name, func(t *testing.T) {
 			f := startClusterPortFixture(t)
 			client, key := f.dialClusterPort(), f.cluster.FindKey(1)
 			client.sendInput("SET %s first\n", key)
@@ -142,10 +155,10 @@ func TestNoCommandOvertakesARedirectedOne(t *testing.T) {
 			for range 2 {
 				client.sendInput("SET %s second\nGET %[1]s\nMULTI\nDEL %[1]s\nEXEC\nEXISTS %s\n", key, f.cluster.FindKey(0))
 				client.requireLines("-TRYAGAIN: .*", "-TRYAGAIN: .*", `\+OK`, queued, "-TRYAGAIN: .*", ":0")
-				f.advanceClock(redirectionDelay)
+				time.Sleep(redirectionDelay)
 			}
 			require.Zero(t, f.cluster.GetApplyCount(key))
-			f.advanceClock(redirectionLifetime - 2*redirectionDelay)
+			time.Sleep(redirectionLifetime - 2*redirectionDelay)
 			client.sendInput("EXISTS %s\n", key)
 			client.requireLines(map[model.NodeID]string{0: ":0", 2: formatMoved(key, 16)}[nextOwner])
 		})
@@ -153,6 +166,10 @@ func TestNoCommandOvertakesARedirectedOne(t *testing.T) {
 }
 
 func TestTransactionIsRedirectedAsAWhole(t *testing.T) {
+	sockettest.Run(t, testTransactionIsRedirectedAsAWhole)
+}
+
+func testTransactionIsRedirectedAsAWhole(t *testing.T) {
 	f := startClusterPortFixture(t)
 	client, key := f.dialClusterPort(), f.cluster.FindKey(1)
 	client.sendInput("MULTI\nPING\nSET %s a\nGET %[1]s\nEXEC\nMULTI\nPING\nEXEC\n", key)
@@ -161,6 +178,10 @@ func TestTransactionIsRedirectedAsAWhole(t *testing.T) {
 }
 
 func TestTransactionOfRedisPyIsNotRedirected(t *testing.T) {
+	sockettest.Run(t, testTransactionOfRedisPyIsNotRedirected)
+}
+
+func testTransactionOfRedisPyIsNotRedirected(t *testing.T) {
 	f := startClusterPortFixture(t)
 	client := f.dialClusterPort().sendHandshake("CLIENT SETINFO LIB-NAME redis-py")
 	client.sendInput("MULTI\nSET %s a\nEXEC\n", f.cluster.FindKey(1))
@@ -168,6 +189,10 @@ func TestTransactionOfRedisPyIsNotRedirected(t *testing.T) {
 }
 
 func TestTransactionWithAWatchIsNotRedirected(t *testing.T) {
+	sockettest.Run(t, testTransactionWithAWatchIsNotRedirected)
+}
+
+func testTransactionWithAWatchIsNotRedirected(t *testing.T) {
 	f := startClusterPortFixture(t)
 	client, key := f.dialClusterPort(), f.cluster.FindKey(1)
 	client.sendInput("WATCH %s\nEXISTS %[1]s\nMULTI\nSET %[1]s a\nEXEC\nEXISTS %[1]s\n", key)
@@ -176,7 +201,10 @@ func TestTransactionWithAWatchIsNotRedirected(t *testing.T) {
 
 // ioredis takes the host of MOVED for another node unless it equals the one in CLUSTER SLOTS.
 func TestRedirectionHasTheIPv6HostOfTheSlotMap(t *testing.T) {
-	t.Parallel()
+	sockettest.Run(t, testRedirectionHasTheIPv6HostOfTheSlotMap)
+}
+
+func testRedirectionHasTheIPv6HostOfTheSlotMap(t *testing.T) {
 	cluster := routertest.Start(t, 6)
 	address := cluster.Config.Nodes[1].GetAddress(1)
 	address.ClientAddress = "[::1]:5"
@@ -189,6 +217,10 @@ func TestRedirectionHasTheIPv6HostOfTheSlotMap(t *testing.T) {
 }
 
 func TestPushNamesThePortsThatItsClientUses(t *testing.T) {
+	sockettest.Run(t, testPushNamesThePortsThatItsClientUses)
+}
+
+func testPushNamesThePortsThatItsClientUses(t *testing.T) {
 	f := startClusterPortFixture(t)
 	const handshake = "HELLO 3; CLIENT MAINT_NOTIFICATIONS ON"
 	clients := map[string]*rawClient{"5": f.dialWithHandshake(handshake), "15": f.dialClusterPort().sendHandshake(handshake)}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -30,6 +31,10 @@ func startServerWithPreviousValue(t *testing.T, previous string) *fixture {
 }
 
 func TestWriteStartsOnlyWithMemoryForItsReply(t *testing.T) {
+	sockettest.Run(t, testWriteStartsOnlyWithMemoryForItsReply)
+}
+
+func testWriteStartsOnlyWithMemoryForItsReply(t *testing.T) {
 	f := startServerWithPreviousValue(t, strings.Repeat("p", 100_000))
 	client, key := f.dialServer(), f.cluster.FindKey(0)
 	f.server.sharedBytes.Add(defaultLimits.sharedBytes)
@@ -44,6 +49,10 @@ func TestWriteStartsOnlyWithMemoryForItsReply(t *testing.T) {
 }
 
 func TestWritesToASilentNodeLeaveReservationsToOthers(t *testing.T) {
+	sockettest.Run(t, testWritesToASilentNodeLeaveReservationsToOthers)
+}
+
+func testWritesToASilentNodeLeaveReservationsToOthers(t *testing.T) {
 	const connectionCount = 8
 	limits := defaultLimits
 	limits.sharedBytes, limits.requestTimeout = 8*model.MaxValueSize, time.Hour

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -22,7 +24,6 @@ type scanFixture struct {
 }
 
 func startScanFixture(t *testing.T, partitionCount int, keyHash model.KeyHash) *scanFixture {
-	t.Parallel()
 	cluster := routertest.Start(t, partitionCount)
 	cluster.Config.KeyHash = keyHash
 	f := &scanFixture{fixture: startServer(t, cluster, defaultLimits)}
@@ -34,7 +35,7 @@ func startScanFixture(t *testing.T, partitionCount int, keyHash model.KeyHash) *
 	}
 	_, err := pipeline.Exec(t.Context())
 	require.NoError(t, err)
-	f.client = redis.NewClient(&redis.Options{Addr: f.clusterAddress, MaxRetries: -1, ReadTimeout: routertest.Timeout})
+	f.client = newRedisClient(t, &redis.Options{Addr: f.clusterAddress, MaxRetries: -1})
 	t.Cleanup(func() { _ = f.client.Close() })
 	return f
 }
@@ -66,7 +67,7 @@ func TestScanOfAClusterClientHasOnlyTheKeysOfTheNode(t *testing.T) {
 	for _, keyMap := range []model.KeyMap{
 		{Hash: model.KeyHashSlot, PartitionCount: 7}, {Hash: model.KeyHashSlot, PartitionCount: 1000}, {Hash: model.KeyHashCRC32, PartitionCount: 7},
 	} {
-		t.Run(keyMap.String(), func(t *testing.T) {
+		sockettest.RunSubtest(t, keyMap.String(), func(t *testing.T) {
 			f := startScanFixture(t, keyMap.PartitionCount, keyMap.Hash)
 			require.ElementsMatch(t, f.listOwnKeys(), f.scanKeys(f.client, 0))
 			require.ElementsMatch(t, f.keys, f.scanKeys(f.newRedisClient(), 0), "the proxy port")
@@ -76,23 +77,35 @@ func TestScanOfAClusterClientHasOnlyTheKeysOfTheNode(t *testing.T) {
 
 // The new owner may have passed the slot before it moved.
 func TestScanListsASlotThatHasLeftTheNode(t *testing.T) {
+	sockettest.Run(t, testScanListsASlotThatHasLeftTheNode)
+}
+
+func testScanListsASlotThatHasLeftTheNode(t *testing.T) {
 	f := startScanFixture(t, 6, model.KeyHashSlot)
 	expected := f.listOwnKeys()
 	firstPage, cursor, err := f.client.Scan(t.Context(), 0, "", 7).Result()
 	require.NoError(t, err)
 	f.movePartition(3, 1)
 	require.ElementsMatch(t, expected, f.scanKeys(f.client, 0), "a scan that starts within scanStartSpread")
-	f.advanceClock(2 * scanStartSpread)
+	time.Sleep(2 * scanStartSpread)
 	require.ElementsMatch(t, expected, append(firstPage, f.scanKeys(f.client, cursor)...), "a scan that started before the move")
 	require.ElementsMatch(t, f.listOwnKeys(), f.scanKeys(f.client, 0), "a later scan")
 }
 
 func TestScanFromAnUnknownCursorListsEverySlot(t *testing.T) {
+	sockettest.Run(t, testScanFromAnUnknownCursorListsEverySlot)
+}
+
+func testScanFromAnUnknownCursorListsEverySlot(t *testing.T) {
 	f := startScanFixture(t, 6, model.KeyHashSlot)
 	require.ElementsMatch(t, f.keys, f.scanKeys(f.client, 1))
 }
 
 func TestScanOfEveryNodeIncludesAPartitionWithoutAServer(t *testing.T) {
+	sockettest.Run(t, testScanOfEveryNodeIncludesAPartitionWithoutAServer)
+}
+
+func testScanOfEveryNodeIncludesAPartitionWithoutAServer(t *testing.T) {
 	f := startScanFixture(t, 6, model.KeyHashSlot)
 	f.cluster.SetRoutes([]wire.Route{{Partition: 5}})
 	f.waitForServer(5, router.ServerNone)

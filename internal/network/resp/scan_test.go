@@ -13,11 +13,16 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/router"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestScanReturnsEachMatchingKeyOnce(t *testing.T) {
+	sockettest.Run(t, testScanReturnsEachMatchingKeyOnce)
+}
+
+func testScanReturnsEachMatchingKeyOnce(t *testing.T) {
 	for _, partitionCount := range []int{1, 7, 3000} {
 		client, ctx := startServer(t, routertest.Start(t, partitionCount), defaultLimits).newRedisClient(), t.Context()
 		var expected []string
@@ -40,6 +45,10 @@ func TestScanReturnsEachMatchingKeyOnce(t *testing.T) {
 }
 
 func TestScanResumesAfterAKeyOfTheMaximumSize(t *testing.T) {
+	sockettest.Run(t, testScanResumesAfterAKeyOfTheMaximumSize)
+}
+
+func testScanResumesAfterAKeyOfTheMaximumSize(t *testing.T) {
 	client, ctx := startServer(t, routertest.Start(t, 1), defaultLimits).newRedisClient(), t.Context()
 	var expected, actual []string
 	for index := range 20 {
@@ -55,12 +64,20 @@ func TestScanResumesAfterAKeyOfTheMaximumSize(t *testing.T) {
 }
 
 func TestScanSeesEarlierWritesAndCrossesEmptyPartitions(t *testing.T) {
+	sockettest.Run(t, testScanSeesEarlierWritesAndCrossesEmptyPartitions)
+}
+
+func testScanSeesEarlierWritesAndCrossesEmptyPartitions(t *testing.T) {
 	client := startServer(t, routertest.Start(t, 2000), defaultLimits).dialServer()
 	client.sendInput("SET key value\nSCAN 0\nDEL key\nSCAN 0\n")
 	client.requireLines(`\+OK`, `\*2`, `\$1`, "0", `\*1`, `\$3`, "key", ":1", `\*2`, `\$1`, "0", `\*0`)
 }
 
 func TestScanSkipsAndNamesUnavailablePartitionsOnlyOnRequest(t *testing.T) {
+	sockettest.Run(t, testScanSkipsAndNamesUnavailablePartitionsOnlyOnRequest)
+}
+
+func testScanSkipsAndNamesUnavailablePartitionsOnlyOnRequest(t *testing.T) {
 	cluster := routertest.Start(t, 8)
 	cluster.SetRoute(0, wire.RouteUnavailable, 0)
 	cluster.SetRoute(7, wire.RouteUnavailable, 0)
@@ -70,7 +87,10 @@ func TestScanSkipsAndNamesUnavailablePartitionsOnlyOnRequest(t *testing.T) {
 }
 
 func TestScanOutlastsAFailoverUnderALongLease(t *testing.T) {
-	t.Parallel()
+	sockettest.Run(t, testScanOutlastsAFailoverUnderALongLease)
+}
+
+func testScanOutlastsAFailoverUnderALongLease(t *testing.T) {
 	limits := defaultLimits
 	limits.requestTimeout = 50 * time.Millisecond
 	f := startServer(t, routertest.Start(t, 1), limits)
@@ -87,6 +107,10 @@ func TestScanOutlastsAFailoverUnderALongLease(t *testing.T) {
 }
 
 func TestScanRefusesInvalidArguments(t *testing.T) {
+	sockettest.Run(t, testScanRefusesInvalidArguments)
+}
+
+func testScanRefusesInvalidArguments(t *testing.T) {
 	client := startFixture(t).dialServer()
 	for _, arguments := range []string{
 		"x", "-1", fmt.Sprint(6 << (cursorBits - 3)), "0 COUNT 0", "0 COUNT", "0 TYPE stream", "0 MATCH " + strings.Repeat("?", kvcommand.MaxPatternSize+1),

@@ -133,7 +133,7 @@ func newServer(cluster *config.Cluster, endpoint *transport.Endpoint, nodeName s
 	server.cursors.handleBits = cursorBits - bits.Len(uint(cluster.Partitions-1))
 	server.readCtx, server.stopReading = context.WithCancel(context.Background())
 	server.socketCtx, server.closeSockets = context.WithCancel(context.Background())
-	server.pauses = startPauseDetector(server.readCtx, readClock)
+	server.pauses = startPauseDetector(server.socketCtx, readClock)
 	server.slotNotifier, server.commandSpecs = &slotNotifier{subscribers: make(map[*pipeline]portKind)}, commandSpecs
 	return server
 }
@@ -236,4 +236,5 @@ func (s *Server) Close() {
 	}).Stop()
 	s.connections.Wait()
 	s.router.Close()
+	s.closeSockets()
 }

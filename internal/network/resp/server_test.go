@@ -2,6 +2,8 @@ package resp
 
 import (
 	"bufio"
+	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"math"
@@ -22,6 +24,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -41,10 +44,9 @@ type fixture struct {
 }
 
 func startServer(t testing.TB, cluster *routertest.Cluster, limits limits) *fixture {
-	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
-	require.NoError(t, err)
+	listener := porttest.OpenListener(t)
 	f := &fixture{t: t, cluster: cluster, address: listener.Addr().String()}
-	server := newTestServer(cluster.Config, &transport.Endpoint{ClusterID: cluster.Config.ID, Name: "n0"}, limits, f.readClock)
+	server := newTestServer(t, cluster.Config, &transport.Endpoint{ClusterID: cluster.Config.ID, Name: "n0"}, limits, f.readClock)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	t.Cleanup(func() {
@@ -57,22 +59,18 @@ func startServer(t testing.TB, cluster *routertest.Cluster, limits limits) *fixt
 	return f
 }
 
-// newTestServer returns a server in which a stall of the test process ends no command and no connection. A requestTimeout or
-// clientTimeout that differs from its default stays in effect.
-func newTestServer(cluster *config.Cluster, endpoint *transport.Endpoint, limits limits, readClock func() time.Duration) *Server {
-	if limits.clientTimeout == defaultLimits.clientTimeout {
-		limits.clientTimeout = time.Hour
+// newTestServer returns a server with limits. A test of the kernel's TCP runs in real time, where a stall of the process must end no
+// command and no connection, so its server has no timeouts and detects no pause.
+func newTestServer(t testing.TB, cluster *config.Cluster, endpoint *transport.Endpoint, limits limits, readClock func() time.Duration) *Server {
+	if sockettest.FindNetwork(t) != nil {
+		return newServer(cluster, endpoint, "n0", limits, readClock)
 	}
+	limits.clientTimeout = time.Hour
 	server := newServer(cluster, endpoint, "n0", limits, readClock)
-	if limits.requestTimeout == defaultLimits.requestTimeout {
-		server.SetLease(time.Hour) // Unlike requestTimeout, the lease leaves the late age as it is.
-	}
-	server.pauses.observedAt.Store(math.MaxInt64) // Until stopClock, no clock reading ends a gap.
+	server.SetLease(time.Hour) // Unlike requestTimeout, the lease leaves the late age as it is.
+	server.pauses.observedAt.Store(math.MaxInt64)
 	return server
 }
-
-// enableRequestTimeout applies the default requestTimeout to later commands.
-func (f *fixture) enableRequestTimeout() { f.server.SetLease(0) }
 
 func (f *fixture) readClock() time.Duration {
 	f.clockGate.RLock()
@@ -81,19 +79,25 @@ func (f *fixture) readClock() time.Duration {
 }
 
 func startFixture(t *testing.T) *fixture {
-	t.Parallel()
 	return startServer(t, routertest.Start(t, 6), defaultLimits)
 }
 
-// newRedisClient returns a client that sends each command once, and waits as long as a rawClient.
+// newRedisClient returns a client that sends each command once.
 func (f *fixture) newRedisClient() *redis.Client {
-	return f.newRedisClientWithOptions(&redis.Options{MaxRetries: -1, ReadTimeout: routertest.Timeout, WriteTimeout: routertest.Timeout})
+	return newRedisClient(f.t, &redis.Options{Addr: f.address, MaxRetries: -1})
 }
 
-func (f *fixture) newRedisClientWithOptions(options *redis.Options) *redis.Client {
-	options.Addr = f.address
+// newRedisClient returns a client that also dials within sockettest.Run.
+func newRedisClient(t testing.TB, options *redis.Options) *redis.Client {
+	options.Dialer = func(ctx context.Context, _, address string) (net.Conn, error) {
+		socket, err := sockettest.Dial(ctx, address)
+		if err != nil || options.TLSConfig == nil {
+			return socket, err
+		}
+		return tls.Client(socket, options.TLSConfig), nil
+	}
 	client := redis.NewClient(options)
-	f.t.Cleanup(func() { _ = client.Close() })
+	t.Cleanup(func() { _ = client.Close() })
 	return client
 }
 
@@ -107,7 +111,7 @@ type rawClient struct {
 func (f *fixture) dialServer() *rawClient { return f.dialAddress(f.address) }
 
 func (f *fixture) dialAddress(address string) *rawClient {
-	socket, err := net.Dial("tcp", address)
+	socket, err := sockettest.Dial(f.t.Context(), address)
 	require.NoError(f.t, err)
 	require.NoError(f.t, socket.SetDeadline(time.Now().Add(routertest.Timeout)))
 	f.t.Cleanup(func() { _ = socket.Close() })
@@ -146,6 +150,10 @@ func encodeCommand(arguments ...string) []byte {
 }
 
 func TestCommandsWithoutKeysOpenNoConnection(t *testing.T) {
+	sockettest.Run(t, testCommandsWithoutKeysOpenNoConnection)
+}
+
+func testCommandsWithoutKeysOpenNoConnection(t *testing.T) {
 	f := startFixture(t)
 	client := f.dialServer()
 	client.sendInput("\r\n*0\r\nping\nECHO \"a\\x41 b\"\r\nAUTH secret\nAUTH default secret\nAUTH other secret\nHELLO 4\nHELLO 3 X\n")
@@ -158,6 +166,10 @@ func TestCommandsWithoutKeysOpenNoConnection(t *testing.T) {
 }
 
 func TestHelloChangesOnlyLaterReplies(t *testing.T) {
+	sockettest.Run(t, testHelloChangesOnlyLaterReplies)
+}
+
+func testHelloChangesOnlyLaterReplies(t *testing.T) {
 	client := startFixture(t).dialServer()
 	client.sendInput("GET missing\nHELLO 3 AUTH default secret SETNAME name\nGET missing\n")
 	client.requireLines(`\$-1`, "%7", `\$6`, "server", `\$6`, "salvor", `\$7`, "version", `\$5`, ".*", `\$5`, "proto", ":3",
@@ -165,6 +177,10 @@ func TestHelloChangesOnlyLaterReplies(t *testing.T) {
 }
 
 func TestErrorsHaveTheirPrefixes(t *testing.T) {
+	sockettest.Run(t, testErrorsHaveTheirPrefixes)
+}
+
+func testErrorsHaveTheirPrefixes(t *testing.T) {
 	f := startFixture(t)
 	f.cluster.SetRoute(0, wire.RouteUnavailable, 0)
 	f.cluster.SetRoute(3, wire.RouteReadOnly, 0)
@@ -174,24 +190,30 @@ func TestErrorsHaveTheirPrefixes(t *testing.T) {
 		})
 	}
 	client, key := f.dialServer(), f.cluster.FindKey
-	f.enableRequestTimeout()
 	client.sendInput("GET %s\nSET %s v\nGET %[2]s\nMGET %[2]s %s\nPUT %s v\n", key(0), key(3), key(1), key(2))
 	client.requireLines("-UNAVAILABLE .*", "-READONLY .*", `\$-1`, "-DAMAGED .*lines", "-UNKNOWN .*lines")
 }
 
 func TestPartlyAppliedDelIsUnknown(t *testing.T) {
+	sockettest.Run(t, testPartlyAppliedDelIsUnknown)
+}
+
+func testPartlyAppliedDelIsUnknown(t *testing.T) {
 	f := startFixture(t)
 	f.cluster.SetRoute(0, wire.RouteUnavailable, 0)
 	f.cluster.Nodes[2].Intercept(func(*wire.Request) *wire.Response { return &wire.Response{Status: wire.StatusUnknown} })
 	client, key := f.dialServer(), f.cluster.FindKey
 	client.sendInput("SET %s v\n", key(1))
 	client.requireLines(`\+OK`)
-	f.enableRequestTimeout()
 	client.sendInput("DEL %[1]s %[2]s\nEXISTS %[2]s\nDEL %[2]s %[1]s\nEXISTS %[2]s\nDEL %[3]s %[1]s\n", key(0), key(1), key(2))
 	client.requireLines("-UNAVAILABLE .*", ":1", "-UNKNOWN DEL was applied to at least 1 of 2 keys: UNAVAILABLE .*", ":0", "-UNKNOWN .*")
 }
 
 func TestOversizedInputIsRefusedBeforeItArrives(t *testing.T) {
+	sockettest.Run(t, testOversizedInputIsRefusedBeforeItArrives)
+}
+
+func testOversizedInputIsRefusedBeforeItArrives(t *testing.T) {
 	client := startFixture(t).dialServer()
 	for _, test := range []struct{ start, expected, rest string }{
 		{
@@ -214,6 +236,10 @@ func TestOversizedInputIsRefusedBeforeItArrives(t *testing.T) {
 }
 
 func TestProtocolErrorEndsOnlyItsConnection(t *testing.T) {
+	sockettest.Run(t, testProtocolErrorEndsOnlyItsConnection)
+}
+
+func testProtocolErrorEndsOnlyItsConnection(t *testing.T) {
 	f := startFixture(t)
 	other := f.dialServer()
 	for _, input := range []string{
@@ -230,6 +256,10 @@ func TestProtocolErrorEndsOnlyItsConnection(t *testing.T) {
 }
 
 func TestClientsThatNeverReadHoldBoundedMemory(t *testing.T) {
+	sockettest.Run(t, testClientsThatNeverReadHoldBoundedMemory)
+}
+
+func testClientsThatNeverReadHoldBoundedMemory(t *testing.T) {
 	limits := defaultLimits
 	limits.connectionBytes, limits.sharedBytes = 64<<20, 8<<20
 	f := startServer(t, routertest.Start(t, 6), limits)
@@ -255,24 +285,35 @@ func TestClientsThatNeverReadHoldBoundedMemory(t *testing.T) {
 }
 
 func TestStalledClientsAreDisconnected(t *testing.T) {
+	sockettest.Run(t, testStalledClientsAreDisconnected)
+}
+
+func testStalledClientsAreDisconnected(t *testing.T) {
 	limits := defaultLimits
-	limits.clientTimeout, limits.connectionBytes = 100*time.Millisecond, 1<<20
+	limits.connectionBytes = 1 << 20
 	f := startServer(t, routertest.Start(t, 6), limits)
 	idle, incomplete, neverReading := f.dialServer(), f.dialServer(), f.dialServer()
 	idle.sendInput("PING\n")
 	idle.requireLines(`\+PONG`)
+	start := time.Now()
 	incomplete.sendInput("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1000000\r\n")
 	incomplete.requireEOF()
+	require.Equal(t, limits.clientTimeout, time.Since(start))
 	var err error
 	for command := encodeCommand("ECHO", strings.Repeat("v", 1<<16)); err == nil; {
 		_, err = neverReading.socket.Write(command)
 	}
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+	require.Equal(t, 2*limits.clientTimeout, time.Since(start))
 	idle.sendInput("PING\n")
 	idle.requireLines(`\+PONG`)
 }
 
 func TestConnectionLimitIsReported(t *testing.T) {
+	sockettest.Run(t, testConnectionLimitIsReported)
+}
+
+func testConnectionLimitIsReported(t *testing.T) {
 	limits := defaultLimits
 	limits.connectionCount = 1
 	f := startServer(t, routertest.Start(t, 6), limits)
@@ -285,6 +326,10 @@ func TestConnectionLimitIsReported(t *testing.T) {
 }
 
 func TestCloseAnswersCommandsInFlight(t *testing.T) {
+	sockettest.Run(t, testCloseAnswersCommandsInFlight)
+}
+
+func testCloseAnswersCommandsInFlight(t *testing.T) {
 	f := startFixture(t)
 	f.cluster.SetRoute(2, wire.RouteReconfiguring, 0)
 	f.cluster.Nodes[1].IgnoreRequests()
@@ -296,7 +341,9 @@ func TestCloseAnswersCommandsInFlight(t *testing.T) {
 	client.sendInput("SET %s v\nSET %s v\nSET %s v\n", key(2), key(0), key(1))
 	f.cluster.Nodes[0].WaitForRequests(1)
 	f.cluster.Nodes[1].WaitForRequests(1)
+	start := time.Now()
 	f.server.Close()
+	require.LessOrEqual(t, time.Since(start), 2*defaultLimits.shutdownTimeout)
 	client.requireLines("-TRYAGAIN .*", `\+OK`, "-UNKNOWN .*")
 	client.requireEOF()
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 const (
@@ -17,6 +18,10 @@ const (
 )
 
 func TestIncident55NothingRunsAfterRefusedMulti(t *testing.T) {
+	sockettest.Run(t, testIncident55NothingRunsAfterRefusedMulti)
+}
+
+func testIncident55NothingRunsAfterRefusedMulti(t *testing.T) {
 	f := startFixture(t)
 	client := f.dialServer()
 	client.sendInput("SET source v\n")
@@ -37,6 +42,10 @@ func TestIncident55NothingRunsAfterRefusedMulti(t *testing.T) {
 }
 
 func TestIncident55NothingRunsAfterRefusedSelect(t *testing.T) {
+	sockettest.Run(t, testIncident55NothingRunsAfterRefusedSelect)
+}
+
+func testIncident55NothingRunsAfterRefusedSelect(t *testing.T) {
 	client := startFixture(t).dialServer()
 	client.sendInput("SELECT 0\nSET key kept\n")
 	client.requireLines(`\+OK`, `\+OK`)
@@ -50,6 +59,10 @@ func TestIncident55NothingRunsAfterRefusedSelect(t *testing.T) {
 }
 
 func TestRefusalsBeforeAuthenticationOutlastIt(t *testing.T) {
+	sockettest.Run(t, testRefusalsBeforeAuthenticationOutlastIt)
+}
+
+func testRefusalsBeforeAuthenticationOutlastIt(t *testing.T) {
 	f := startSecureServer(t, defaultLimits)
 	client := f.dialServer()
 	client.sendInput("HELLO 3 AUTH default %s UNSUPPORTED\nPING\nMULTI\nAUTH %[1]s\nDISCARD\nSELECT 1\nAUTH %[1]s\nDEL key\n", f.password)
@@ -63,6 +76,10 @@ func TestRefusalsBeforeAuthenticationOutlastIt(t *testing.T) {
 }
 
 func TestMultiIsRecognizedWithoutMemory(t *testing.T) {
+	sockettest.Run(t, testMultiIsRecognizedWithoutMemory)
+}
+
+func testMultiIsRecognizedWithoutMemory(t *testing.T) {
 	f := startFixture(t)
 	f.server.sharedBytes.Add(defaultLimits.sharedBytes)
 	defer f.server.sharedBytes.Add(-defaultLimits.sharedBytes)
@@ -74,6 +91,10 @@ func TestMultiIsRecognizedWithoutMemory(t *testing.T) {
 }
 
 func TestRefusedCommandHasNoEffect(t *testing.T) {
+	sockettest.Run(t, testRefusedCommandHasNoEffect)
+}
+
+func testRefusedCommandHasNoEffect(t *testing.T) {
 	f := startFixture(t)
 	client := f.dialServer()
 	client.sendInput("SET key kept\nDEL key %s\nSET key lost NX XX\nSET key lost GET EX 0\nHELLO 3 AUTH other x\nCLIENT REPLY ON\nMGET key missing\n",
@@ -89,6 +110,10 @@ func TestRefusedCommandHasNoEffect(t *testing.T) {
 }
 
 func TestGoRedisTransactionAndDatabaseAreRefusedWhole(t *testing.T) {
+	sockettest.Run(t, testGoRedisTransactionAndDatabaseAreRefusedWhole)
+}
+
+func testGoRedisTransactionAndDatabaseAreRefusedWhole(t *testing.T) {
 	f := startServer(t, routertest.Start(t, 6), defaultLimits)
 	client, ctx := f.newRedisClient(), t.Context()
 	require.NoError(t, client.Set(ctx, "source", "kept", 0).Err())
@@ -97,7 +122,7 @@ func TestGoRedisTransactionAndDatabaseAreRefusedWhole(t *testing.T) {
 		return pipeline.Del(ctx, "source", string(f.cluster.FindKey(0)), string(f.cluster.FindKey(1))).Err()
 	})
 	require.ErrorContains(t, err, "CROSSSLOT")
-	other := redis.NewClient(&redis.Options{Addr: f.address, DB: 1})
+	other := newRedisClient(t, &redis.Options{Addr: f.address, DB: 1})
 	defer other.Close()
 	require.Error(t, other.Del(ctx, "source").Err())
 	require.Equal(t, []any{"kept", nil}, client.MGet(ctx, "source", "target").Val())

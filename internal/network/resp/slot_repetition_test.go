@@ -8,10 +8,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/network/router"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestNodeRepeatsADepartureUnderANewID(t *testing.T) {
+	sockettest.Run(t, testNodeRepeatsADepartureUnderANewID)
+}
+
+func testNodeRepeatsADepartureUnderANewID(t *testing.T) {
 	f := startFixture(t)
 	f.waitForSlotOwners(f.newRedisClient(), 0, 1, 2)
 	client := f.dialServer()

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 func (f *fixture) countSubscribers() int {
@@ -14,6 +16,10 @@ func (f *fixture) countSubscribers() int {
 }
 
 func TestRedisPyGetsNoPushEvenDuringItsHandshake(t *testing.T) {
+	sockettest.Run(t, testRedisPyGetsNoPushEvenDuringItsHandshake)
+}
+
+func testRedisPyGetsNoPushEvenDuringItsHandshake(t *testing.T) {
 	f := startFixture(t)
 	const request = "CLIENT MAINT_NOTIFICATIONS ON moving-endpoint-type internal-ip"
 	client := f.dialServer()
@@ -35,6 +41,10 @@ func TestRedisPyGetsNoPushEvenDuringItsHandshake(t *testing.T) {
 }
 
 func TestReturnToRESP2CancelsADeferredSubscription(t *testing.T) {
+	sockettest.Run(t, testReturnToRESP2CancelsADeferredSubscription)
+}
+
+func testReturnToRESP2CancelsADeferredSubscription(t *testing.T) {
 	f := startFixture(t)
 	f.dialWithHandshake("HELLO 3; CLIENT MAINT_NOTIFICATIONS ON moving-endpoint-type internal-ip; HELLO 2")
 	require.Zero(t, f.countSubscribers())

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 func TestReaderThatAdvancesOutlastsTheTimeout(t *testing.T) {
@@ -36,6 +38,10 @@ func TestReceiveBufferOfANearbyClientIsFixed(t *testing.T) {
 }
 
 func TestPipelineStopsReadingAtItsLimitOfUnansweredBytes(t *testing.T) {
+	sockettest.Run(t, testPipelineStopsReadingAtItsLimitOfUnansweredBytes)
+}
+
+func testPipelineStopsReadingAtItsLimitOfUnansweredBytes(t *testing.T) {
 	f := startFixture(t)
 	_, socket := f.connectSocket()
 	p := newPipeline(f.server, socket, socket)
@@ -47,6 +53,10 @@ func TestPipelineStopsReadingAtItsLimitOfUnansweredBytes(t *testing.T) {
 }
 
 func TestUnreadRepliesAreNoUnansweredCommands(t *testing.T) {
+	sockettest.Run(t, testUnreadRepliesAreNoUnansweredCommands)
+}
+
+func testUnreadRepliesAreNoUnansweredCommands(t *testing.T) {
 	f := startFixture(t)
 	_, socket := f.connectSocket()
 	blocked, reader := net.Pipe()

@@ -14,10 +14,15 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 func TestGoRedisWorksWithDefaultOptions(t *testing.T) {
-	client, ctx := startFixture(t).newRedisClientWithOptions(&redis.Options{}), t.Context()
+	sockettest.Run(t, testGoRedisWorksWithDefaultOptions)
+}
+
+func testGoRedisWorksWithDefaultOptions(t *testing.T) {
+	client, ctx := newRedisClient(t, &redis.Options{Addr: startFixture(t).address}), t.Context()
 	require.NoError(t, client.Set(ctx, "key\x00\r\n", "value\xff", 0).Err())
 	require.NoError(t, client.Set(ctx, "empty", "", 0).Err())
 	require.ErrorIs(t, client.Get(ctx, "missing").Err(), redis.Nil)
@@ -33,6 +38,10 @@ func TestGoRedisWorksWithDefaultOptions(t *testing.T) {
 
 // go-redis writes a whole pipeline before it reads, and here both directions exceed the socket buffers.
 func TestGoRedisPipelineExceedsSocketBuffers(t *testing.T) {
+	sockettest.Run(t, testGoRedisPipelineExceedsSocketBuffers)
+}
+
+func testGoRedisPipelineExceedsSocketBuffers(t *testing.T) {
 	f := startServer(t, routertest.Start(t, 6), defaultLimits)
 	value := strings.Repeat("v", 32<<10)
 	commands, err := f.newRedisClient().Pipelined(t.Context(), func(pipeline redis.Pipeliner) error {
@@ -49,6 +58,10 @@ func TestGoRedisPipelineExceedsSocketBuffers(t *testing.T) {
 }
 
 func TestMGetReplyIsBounded(t *testing.T) {
+	sockettest.Run(t, testMGetReplyIsBounded)
+}
+
+func testMGetReplyIsBounded(t *testing.T) {
 	client, ctx := startServer(t, routertest.Start(t, 6), defaultLimits).newRedisClient(), t.Context()
 	require.NoError(t, client.Set(ctx, "large", make([]byte, model.MaxValueSize), 0).Err())
 	require.Len(t, client.MGet(ctx, slices.Repeat([]string{"missing"}, 5000)...).Val(), 5000)

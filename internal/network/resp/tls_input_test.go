@@ -13,6 +13,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials/credentialstest"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -50,7 +51,7 @@ var echoCounts = []int{0, 24, 1000}
 
 func TestBlockedPipelineStartsNoWriteAfterCloseNotify(t *testing.T) {
 	for _, echoCount := range echoCounts {
-		t.Run(fmt.Sprint(echoCount), func(t *testing.T) {
+		sockettest.RunSubtest(t, fmt.Sprint(echoCount), func(t *testing.T) {
 			f := startWithoutTimeout(t, defaultLimits)
 			client, served := f.sendBlockedTLSPipeline(t, formatEchoes(echoCount))
 			require.NoError(t, client.socket.(*tls.Conn).CloseWrite())
@@ -65,7 +66,7 @@ func TestBlockedPipelineStartsNoWriteAfterCloseNotify(t *testing.T) {
 
 func TestBlockedPipelineOfConnectedTLSClientOutlastsAFailover(t *testing.T) {
 	for _, echoCount := range echoCounts {
-		t.Run(fmt.Sprint(echoCount), func(t *testing.T) {
+		sockettest.RunSubtest(t, fmt.Sprint(echoCount), func(t *testing.T) {
 			f := startWithoutTimeout(t, defaultLimits)
 			client, served := f.sendBlockedTLSPipeline(t, formatEchoes(echoCount))
 			f.cluster.SetRoute(0, wire.RouteWritable, 0)
@@ -82,6 +83,10 @@ func TestBlockedPipelineOfConnectedTLSClientOutlastsAFailover(t *testing.T) {
 }
 
 func TestTLSClientIsNotConnectedWithoutRecentDecryption(t *testing.T) {
+	sockettest.Run(t, testTLSClientIsNotConnectedWithoutRecentDecryption)
+}
+
+func testTLSClientIsNotConnectedWithoutRecentDecryption(t *testing.T) {
 	_, socket := startFixture(t).connectSocket()
 	socket.startTLS(&tls.Config{})
 	require.Equal(t, presencePending, socket.getPresence(clock.Now()+confirmationLifetime))

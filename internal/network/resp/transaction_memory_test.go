@@ -7,9 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 func TestQueuedCommandsKeepToTheMemoryLimit(t *testing.T) {
+	sockettest.Run(t, testQueuedCommandsKeepToTheMemoryLimit)
+}
+
+func testQueuedCommandsKeepToTheMemoryLimit(t *testing.T) {
 	limits := defaultLimits
 	limits.sharedBytes = 64 << 10
 	f := startServer(t, routertest.Start(t, 6), limits)

@@ -12,20 +12,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 const queued = `\+QUEUED`
 
-// countRequests omits the attempts that a stall has made late.
 func (f *fixture) countRequests() (count int) {
 	for _, node := range f.cluster.Nodes {
 		count += int(node.RequestCount.Load())
 	}
-	return count - int(f.cluster.LateAttemptCount.Load())
+	return count
 }
 
 func TestTransactionWithARefusedPartAppliesNothing(t *testing.T) {
+	sockettest.Run(t, testTransactionWithARefusedPartAppliesNothing)
+}
+
+func testTransactionWithARefusedPartAppliesNothing(t *testing.T) {
 	f := startFixture(t)
 	client, key := f.dialServer(), f.cluster.FindKey
 	for _, refused := range []string{
@@ -45,6 +49,10 @@ func TestTransactionWithARefusedPartAppliesNothing(t *testing.T) {
 
 // The nodes of the fixture run each batch in reverse order.
 func TestPipelineKeepsTheOrderOfEachKey(t *testing.T) {
+	sockettest.Run(t, testPipelineKeepsTheOrderOfEachKey)
+}
+
+func testPipelineKeepsTheOrderOfEachKey(t *testing.T) {
 	f := startFixture(t)
 	ctx, random := t.Context(), rand.New(rand.NewPCG(1, 0))
 	pipeline, counters := f.newRedisClient().Pipeline(), map[string]int{}
@@ -84,6 +92,10 @@ func TestPipelineKeepsTheOrderOfEachKey(t *testing.T) {
 }
 
 func TestCommandsOnOneKeyShareARequestUnlessItIsRefused(t *testing.T) {
+	sockettest.Run(t, testCommandsOnOneKeyShareARequestUnlessItIsRefused)
+}
+
+func testCommandsOnOneKeyShareARequestUnlessItIsRefused(t *testing.T) {
 	f := startFixture(t)
 	client := f.dialServer()
 	client.sendInput("%s", strings.Repeat("INCR key\n", 100))
@@ -96,6 +108,10 @@ func TestCommandsOnOneKeyShareARequestUnlessItIsRefused(t *testing.T) {
 }
 
 func TestKeysOfOnePartitionShareARequest(t *testing.T) {
+	sockettest.Run(t, testKeysOfOnePartitionShareARequest)
+}
+
+func testKeysOfOnePartitionShareARequest(t *testing.T) {
 	f := startFixture(t)
 	client, other := f.dialServer(), f.cluster.FindKey((f.server.router.FindPartition([]byte("a"))+1)%6)
 	for _, test := range [][]string{
@@ -113,6 +129,10 @@ func TestKeysOfOnePartitionShareARequest(t *testing.T) {
 }
 
 func TestOpenTransactionDoesNotStallWithoutFreeMemory(t *testing.T) {
+	sockettest.Run(t, testOpenTransactionDoesNotStallWithoutFreeMemory)
+}
+
+func testOpenTransactionDoesNotStallWithoutFreeMemory(t *testing.T) {
 	f := startFixture(t)
 	client := f.dialServer()
 	client.sendInput("%s", slices.Concat([]byte("MULTI\n"), encodeCommand("SET", "key", strings.Repeat("v", 2*privateBytes))))

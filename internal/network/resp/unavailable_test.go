@@ -9,10 +9,15 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestIncident78WritesToADeadPartitionHoldNoMemoryOfOtherConnections(t *testing.T) {
+	sockettest.Run(t, testIncident78WritesToADeadPartitionHoldNoMemoryOfOtherConnections)
+}
+
+func testIncident78WritesToADeadPartitionHoldNoMemoryOfOtherConnections(t *testing.T) {
 	limits := defaultLimits
 	limits.sharedBytes, limits.requestTimeout = 4*model.MaxValueSize+privateBytes, time.Hour
 	f := startServer(t, routertest.Start(t, 6), limits)

@@ -2,18 +2,18 @@ package resp
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinecrest-freight/salvor/internal/network/router/routertest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 func TestPauseFailsAWatchedTransactionOnItsOwnConnection(t *testing.T) {
-	limits := defaultLimits
-	limits.requestTimeout = routertest.Timeout // It bounds the wait for EXEC.
-	t.Parallel()
-	f := startServer(t, routertest.Start(t, 6), limits)
+	sockettest.Run(t, testPauseFailsAWatchedTransactionOnItsOwnConnection)
+}
+
+func testPauseFailsAWatchedTransactionOnItsOwnConnection(t *testing.T) {
+	f := startFixture(t)
 	const commands = "SET other late\nMULTI\nSET key late\nEXEC\n"
 	during, after := f.dialServer(), f.dialServer()
 	for _, client := range []*rawClient{during, after} {
@@ -32,6 +32,10 @@ func TestPauseFailsAWatchedTransactionOnItsOwnConnection(t *testing.T) {
 }
 
 func TestPausedConnectionStartsNoFurtherWatch(t *testing.T) {
+	sockettest.Run(t, testPausedConnectionStartsNoFurtherWatch)
+}
+
+func testPausedConnectionStartsNoFurtherWatch(t *testing.T) {
 	f := startFixture(t)
 	client := f.dialServer()
 	client.sendInput("WATCH key\n")
@@ -43,10 +47,11 @@ func TestPausedConnectionStartsNoFurtherWatch(t *testing.T) {
 }
 
 func TestStalledCommandClosesAPausedConnection(t *testing.T) {
-	limits := defaultLimits
-	limits.clientTimeout = time.Second
-	t.Parallel()
-	f := startServer(t, routertest.Start(t, 6), limits)
+	sockettest.Run(t, testStalledCommandClosesAPausedConnection)
+}
+
+func testStalledCommandClosesAPausedConnection(t *testing.T) {
+	f := startFixture(t)
 	client := f.dialServer()
 	client.sendInput("WATCH key\n")
 	client.requireLines(`\+OK`)

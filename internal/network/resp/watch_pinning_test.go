@@ -3,8 +3,11 @@ package resp
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 // dialWithHandshake sends the commands of handshake, which semicolons separate, as arrays, and discards their replies.
@@ -45,6 +48,10 @@ var unpinnedHandshakes = map[string]string{
 }
 
 func TestWatchIsRefusedIfItsClientMaySendExecElsewhere(t *testing.T) {
+	sockettest.Run(t, testWatchIsRefusedIfItsClientMaySendExecElsewhere)
+}
+
+func testWatchIsRefusedIfItsClientMaySendExecElsewhere(t *testing.T) {
 	f := startFixture(t)
 	for library, handshake := range unpinnedHandshakes {
 		t.Log(library)
@@ -58,6 +65,10 @@ func TestWatchIsRefusedIfItsClientMaySendExecElsewhere(t *testing.T) {
 }
 
 func TestWatchIsAcceptedIfItsClientKeepsTheConnection(t *testing.T) {
+	sockettest.Run(t, testWatchIsAcceptedIfItsClientKeepsTheConnection)
+}
+
+func testWatchIsAcceptedIfItsClientKeepsTheConnection(t *testing.T) {
 	f := startFixture(t)
 	for library, handshake := range map[string]string{
 		"standalone ioredis":               "hello 3; client SETINFO LIB-NAME ioredis; client MAINT_NOTIFICATIONS ON; info",
@@ -76,6 +87,10 @@ func TestWatchIsAcceptedIfItsClientKeepsTheConnection(t *testing.T) {
 
 // With neither a library name nor its ready check, ioredis sends nothing before the commands of its application.
 func TestWatchOfAnUnidentifiedClusterClientOfIORedis(t *testing.T) {
+	sockettest.Run(t, testWatchOfAnUnidentifiedClusterClientOfIORedis)
+}
+
+func testWatchOfAnUnidentifiedClusterClientOfIORedis(t *testing.T) {
 	f := startFixture(t)
 	requireRefusal := func(client *rawClient) {
 		client.sendInput("%s", encodeCommand("watch", "key"))
@@ -87,10 +102,15 @@ func TestWatchOfAnUnidentifiedClusterClientOfIORedis(t *testing.T) {
 }
 
 func TestProxyPortAcceptsEveryWatchOnceClusterSlotsNamesTheClusterPorts(t *testing.T) {
+	sockettest.Run(t, testProxyPortAcceptsEveryWatchOnceClusterSlotsNamesTheClusterPorts)
+}
+
+func testProxyPortAcceptsEveryWatchOnceClusterSlotsNamesTheClusterPorts(t *testing.T) {
 	f := startFixture(t)
 	earlier := f.dialWithHandshake("info")
 	f.waitForServer(0, 0)
 	f.openClusterPort()
+	time.Sleep(time.Nanosecond)
 	for library, handshake := range unpinnedHandshakes {
 		t.Log(library)
 		standalone, cluster := f.dialWithHandshake(handshake), f.dialClusterPort().sendHandshake(handshake)

@@ -38,8 +38,6 @@ type Cluster struct {
 	Nodes   []*Node
 	// AcceptedCount counts the connections that all processes have accepted.
 	AcceptedCount atomic.Int64
-	// LateAttemptCount counts the attempts that ApplyRequest has refused because their deadline had passed. A stall causes them.
-	LateAttemptCount atomic.Int64
 
 	t testing.TB
 	// mutex guards the fields below, and those of Member.

@@ -101,9 +101,6 @@ func (c *Cluster) ApplyRequest(request *wire.Request) *wire.Response {
 	switch {
 	case isApplied:
 	case request.Deadline.Time <= int64(clock.Now()) || request.ID < c.lastAttempts[key]:
-		if request.Deadline.Time != 0 && request.ID == c.lastAttempts[key] {
-			c.LateAttemptCount.Add(1)
-		}
 		return &wire.Response{Status: wire.StatusTryAgain, Finding: model.FindingAbsent}
 	default:
 		response = *c.runRequest(request)
