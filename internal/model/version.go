@@ -29,6 +29,12 @@ const (
 	// UnchecksummedBlocksVersion permits a frame of table blocks without a checksum, inside TLS. No frame is stored, so the sender
 	// compares it with the receiver's Software.Max.
 	UnchecksummedBlocksVersion ClusterVersion = 6
+	// NodeListsVersion permits wire.Assignment.NodeListsID and the two fields after it.
+	NodeListsVersion ClusterVersion = 6
+	// PackedRoutesVersion permits wire.RoutingRequest.AcceptsPacked. No route is stored, so a router compares it with the member's Software.Max.
+	PackedRoutesVersion ClusterVersion = 6
+	// ZstandardCommandVersion permits metadata commands that are compressed with Zstandard.
+	ZstandardCommandVersion ClusterVersion = 6
 )
 
 // Gates of released versions, which remain because they decide how stored data is read.

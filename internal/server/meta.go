@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"maps"
 	"net"
 	"sync/atomic"
 	"time"
@@ -73,13 +72,11 @@ type metaServer struct {
 	// nodeConns is indexed by meta.Connection.ID.
 	nodeConns      map[uint64]*transport.Conn
 	lastConnection uint64
-	// subscribers maps each routing connection to its RoutingRequest.LeaderOnly.
-	subscribers map[*transport.Conn]bool
+	subscribers    routeSubscribers[*transport.Conn]
 	// redirected holds the routing connections that get the routes once this member leads.
-	redirected map[*transport.Conn]struct{}
+	redirected map[*transport.Conn]wire.RoutingRequest
 	// listSubscribers holds the routing connections that have asked for member lists.
 	listSubscribers map[*transport.Conn]struct{}
-	encodedRoutes   routingCache
 }
 
 // RunMeta runs a metadata member until ctx ends or its disk fails.
@@ -89,11 +86,12 @@ func RunMeta(ctx context.Context, options MetaOptions) error {
 	s := &metaServer{
 		processClock: options.newClock(), cluster: cluster, name: options.Name, logger: options.Logger, exitSignal: make(exitSignal, 1),
 		nodeConns: make(map[uint64]*transport.Conn), listSubscribers: make(map[*transport.Conn]struct{}),
-		subscribers: make(map[*transport.Conn]bool), redirected: make(map[*transport.Conn]struct{}),
+		redirected:   make(map[*transport.Conn]wire.RoutingRequest),
 		clientMemory: transport.NewMemoryPool(clientMemorySize),
 	}
 	s.contacts.heardAt = make(map[string]time.Duration)
 	s.service = meta.NewService(s, cluster, options.Logger)
+	s.subscribers.setSource(s.service)
 	s.service.SetMemberSoftware(options.Name, model.GetSoftware())
 	if options.Credential != nil {
 		s.service.SetCertificateExpiry(options.Name, options.Credential.GetExpiryTime())
@@ -249,14 +247,14 @@ func (s *metaServer) announceTerm(term uint64) {
 		conn.Send(s.newAnnouncement())
 	}
 	if s.getAnnouncedTerm() != 0 {
-		for conn := range s.redirected {
-			s.addSubscriber(conn, true)
+		for conn, request := range s.redirected {
+			s.addSubscriber(conn, request)
 		}
 		return
 	}
-	for conn, leaderOnly := range s.subscribers {
-		if leaderOnly {
-			s.redirectSubscriber(conn)
+	for conn, request := range s.subscribers.listRequests() {
+		if request.LeaderOnly {
+			s.redirectSubscriber(conn, request)
 		}
 	}
 }
@@ -302,10 +300,7 @@ func (s *metaServer) SendNode(connection uint64, message wire.Message) {
 	}
 }
 
-func (s *metaServer) PublishRoutes(reply *wire.RoutingReply) {
-	s.encodedRoutes.noteUpdate(reply)
-	transport.Broadcast(maps.Keys(s.subscribers), reply)
-}
+func (s *metaServer) PublishRoutes(reply *wire.RoutingReply) { s.subscribers.publishReply(reply) }
 
 func (s *metaServer) serveNode(conn *transport.Conn, peerName string, credential *credentials.Credential) {
 	connection, contact := meta.Connection{Name: peerName}, &nodeContact{name: peerName}
@@ -352,27 +347,26 @@ func (s *metaServer) serveSubscriber(conn *transport.Conn) {
 		case !isRequest:
 			conn.Close()
 		case request.LeaderOnly && s.getAnnouncedTerm() == 0:
-			s.redirectSubscriber(conn)
+			s.redirectSubscriber(conn, *request)
 		default:
-			s.addSubscriber(conn, request.LeaderOnly)
+			s.addSubscriber(conn, *request)
 		}
 	})
 	s.loop.run(func() {
-		delete(s.subscribers, conn)
+		s.subscribers.removeConn(conn)
 		delete(s.redirected, conn)
 		delete(s.listSubscribers, conn)
 	})
 }
 
-func (s *metaServer) addSubscriber(conn *transport.Conn, leaderOnly bool) {
+func (s *metaServer) addSubscriber(conn *transport.Conn, request wire.RoutingRequest) {
 	delete(s.redirected, conn)
-	s.subscribers[conn] = leaderOnly
-	conn.Send(s.encodedRoutes.getMessage(s.service.GetRoutes()))
+	s.subscribers.addConn(conn, request)
 }
 
-func (s *metaServer) redirectSubscriber(conn *transport.Conn) {
-	delete(s.subscribers, conn)
-	s.redirected[conn] = struct{}{}
+func (s *metaServer) redirectSubscriber(conn *transport.Conn, request wire.RoutingRequest) {
+	s.subscribers.removeConn(conn)
+	s.redirected[conn] = request
 	// A client replaces its cached routes with those of a follower that names a leader. They may be from a restored disk.
 	redirect := &wire.Redirect{}
 	if s.firstLeaderAt != 0 && s.Now()-s.firstLeaderAt >= firstLeaderDelay {

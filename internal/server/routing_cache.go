@@ -11,6 +11,8 @@ type routingCache struct {
 	// encoded is nil, or the encoding of reply. The elements of reply.Routes are shared with the publisher.
 	encoded wire.Message
 	reply   *wire.RoutingReply
+	// packReply, unless it is nil, converts a reply that has routes before its encoding.
+	packReply func(*wire.RoutingReply) *wire.RoutingReply
 }
 
 // noteUpdate follows each published reply.
@@ -24,7 +26,10 @@ func (c *routingCache) noteUpdate(update *wire.RoutingReply) {
 func (c *routingCache) getMessage(reply *wire.RoutingReply) wire.Message {
 	if c.encoded == nil || len(reply.Routes) != len(c.reply.Routes) || reply.PartitionCount != c.reply.PartitionCount ||
 		reply.KeyHash != c.reply.KeyHash || !slices.Equal(reply.Nodes, c.reply.Nodes) {
-		c.encoded, c.reply = wire.Preencode(reply), reply
+		if c.reply = reply; c.packReply != nil && len(reply.Routes) > 0 {
+			reply = c.packReply(reply)
+		}
+		c.encoded = wire.Preencode(reply)
 	}
 	return c.encoded
 }

@@ -193,6 +193,8 @@ type RoutingRequest struct {
 	// LeaderOnly makes a member that is not the leader answer with Redirect, also when it loses leadership.
 	// The connection stays open: the request may be repeated, and the member sends the routes if it becomes the leader.
 	LeaderOnly bool
+	// AcceptsPacked asks for RoutingReply.Packed. It needs a member whose program supports model.PackedRoutesVersion.
+	AcceptsPacked bool
 }
 
 // RouteState tells a client what to do with a partition's requests.
@@ -226,4 +228,6 @@ type RoutingReply struct {
 	Routes         []Route
 	// KeyHash is valid if PartitionCount is nonzero. A client from before model.KeyHashVersion refuses any but its own.
 	KeyHash model.KeyHash
+	// Packed replaces Nodes and Routes, in the format of package routepack.
+	Packed []byte
 }

@@ -861,8 +861,8 @@ func (z RouteState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RoutingReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt(o, z.PartitionCount)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
 	for za0001 := range z.Nodes {
@@ -885,6 +885,7 @@ func (z *RoutingReply) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "KeyHash")
 		return
 	}
+	o = msgp.AppendBytes(o, z.Packed)
 	return
 }
 
@@ -955,6 +956,14 @@ func (z *RoutingReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Packed, bts, err = msgp.ReadBytesBytes(bts, z.Packed)
+		if err != nil {
+			err = msgp.WrapError(err, "Packed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -977,16 +986,17 @@ func (z *RoutingReply) Msgsize() (s int) {
 	for za0002 := range z.Routes {
 		s += z.Routes[za0002].Msgsize()
 	}
-	s += z.KeyHash.Msgsize()
+	s += z.KeyHash.Msgsize() + msgp.BytesPrefixSize + len(z.Packed)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z RoutingRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBool(o, z.LeaderOnly)
+	o = msgp.AppendBool(o, z.AcceptsPacked)
 	return
 }
 
@@ -1007,6 +1017,14 @@ func (z *RoutingRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AcceptsPacked, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptsPacked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1021,7 +1039,7 @@ func (z *RoutingRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z RoutingRequest) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

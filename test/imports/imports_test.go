@@ -24,7 +24,7 @@ const (
 var layers = [][]string{
 	{"model", "storage/vfs", "platform/sleep", "platform/memory", "network/resolver", "platform/bufferpool", "platform/poller", "platform/clock"},
 	{"wire", "kv/transaction"},
-	{"kv/command", "model/config", "meta/confirmation", "node/holder", "meta/detector", "meta/recovery", "meta/placement", "storage/wal", "storage/table", "storage/quarantine", "meta/consensus"},
+	{"network/routepack", "kv/command", "model/config", "meta/confirmation", "node/holder", "meta/detector", "meta/recovery", "meta/placement", "storage/wal", "storage/table", "storage/quarantine", "meta/consensus"},
 	{"storage/archive", "api"},
 	{"storage/transfer", "storage/archive/objectstore", "network/credentials", "node/pacing", "meta/state"},
 	{"storage/scrub", "storage/mergequeue", "network/discovery"},

@@ -40,9 +40,10 @@ func (p *Publisher) compareAddresses() {
 	if p.comparedIndex == p.member.State.Applied.Index {
 		return
 	}
-	p.comparedIndex = p.member.State.Applied.Index
+	p.comparedIndex, p.lastAddressIndex = p.member.State.Applied.Index, 0
 	for node := range p.member.State.Nodes {
-		if stored := &p.member.State.Nodes[node]; stored.Index != 0 && !p.isOwnIndex(stored.Index) {
+		stored := &p.member.State.Nodes[node]
+		if p.lastAddressIndex = max(p.lastAddressIndex, stored.Index); stored.Index != 0 && !p.isOwnIndex(stored.Index) {
 			if listed, found := p.member.File.FindNode(stored.Address.Name); found && p.member.File.Nodes[listed].Address == stored.Address.Address {
 				p.NoteOwnIndex(stored.Index)
 			}
@@ -56,7 +57,7 @@ func (p *Publisher) ListOwnAddresses(index uint64, sentOwnIndex *uint64) []wire.
 	if p.compareAddresses(); *sentOwnIndex != p.firstOwnIndex {
 		index, *sentOwnIndex = 0, p.firstOwnIndex
 	}
-	if index >= p.member.State.Applied.Index {
+	if index >= min(p.lastAddressIndex, p.member.State.Applied.Index) {
 		return nil
 	}
 	return slices.DeleteFunc(p.member.State.ListAddresses(index), func(address wire.NodeAddress) bool {

@@ -3,6 +3,7 @@ package routing
 
 import (
 	"slices"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/meta/leadership"
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -13,6 +14,10 @@ import (
 // its connections. So a member hands out an address only if it was stored no earlier than one that is known to belong
 // to this deployment: one in the member's cluster file, or that of a run which has sent it a heartbeat. A follower
 // gets no heartbeat, so it also takes what its leader knows.
+
+// During a mass recovery, publications are publishIntervalPerPartition apart for each partition of the cluster. Each costs one write
+// for each subscriber, and a route that changes twice meanwhile is sent once.
+const publishIntervalPerPartition = 500 * time.Nanosecond
 
 // Publisher is the routing that subscribers have been told.
 type Publisher struct {
@@ -27,12 +32,15 @@ type Publisher struct {
 	nodesIndex uint64
 	// ownIndex is the argument of ListOwnAddresses.
 	ownIndex uint64
+	// publishedAt is the time of the last publication.
+	publishedAt time.Duration
 	// isWithheld is set while a subscriber may have been sent no routes.
 	isWithheld bool
 	// firstOwnIndex is the lowest NodeRecord.Index that is known to, or 0.
 	firstOwnIndex uint64
-	// comparedIndex is the applied entry at the last comparison with the cluster file.
-	comparedIndex uint64
+	// comparedIndex is the applied entry at the last comparison with the cluster file, and lastAddressIndex the highest
+	// NodeRecord.Index then.
+	comparedIndex, lastAddressIndex uint64
 }
 
 func NewPublisher(member *leadership.Member) *Publisher {
@@ -96,7 +104,7 @@ func (p *Publisher) HasNewRoute(partition model.PartitionID) bool {
 
 func (p *Publisher) PublishRoutes() {
 	isCurrent := len(p.changed) == 0 && p.nodesIndex == p.member.State.Applied.Index && p.ownIndex == p.firstOwnIndex
-	if isCurrent && !p.isWithheld || p.withholdsRoutes() {
+	if isCurrent && !p.isWithheld || p.withholdsRoutes() || p.isPaced() {
 		return
 	}
 	reply := *p.NewRoutingReply()
@@ -115,14 +123,26 @@ func (p *Publisher) PublishRoutes() {
 		p.isWithheld, reply.Nodes, reply.Routes = false, p.ListOwnAddresses(0, &p.ownIndex), slices.Clone(p.routes)
 	}
 	if len(reply.Routes) > 0 || len(reply.Nodes) > 0 {
+		p.publishedAt = p.member.Driver.Now()
 		p.member.Driver.PublishRoutes(&reply)
 	}
+}
+
+func (p *Publisher) isPaced() bool {
+	return p.leader != nil && p.leader.IsRecoveringMany() &&
+		p.member.Driver.Now() < p.publishedAt+(time.Duration(len(p.routes))*publishIntervalPerPartition).Truncate(time.Millisecond)
+}
+
+// GetCopies returns the copies in partition's record.
+func (p *Publisher) GetCopies(partition model.PartitionID) []model.Copy {
+	return p.member.State.Partitions[partition].Record.Copies
 }
 
 // Leader is what a leader knows beyond the records.
 type Leader interface {
 	GetActiveServer(model.PartitionID) *model.Copy
 	IsAdvancing(model.PartitionID) bool
+	IsRecoveringMany() bool
 	MayBeRolledBack() bool
 }
 

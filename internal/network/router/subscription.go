@@ -13,6 +13,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/network/credentials"
 	"github.com/pinecrest-freight/salvor/internal/network/discovery"
+	"github.com/pinecrest-freight/salvor/internal/network/routepack"
 	"github.com/pinecrest-freight/salvor/internal/network/transport"
 	"github.com/pinecrest-freight/salvor/internal/platform/clock"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
@@ -190,7 +191,9 @@ func (s *subscription) runStream(ctx context.Context, member config.Meta, leader
 	stream := &routeStream{memberName: member.Name, leaderOnly: leaderOnly}
 	stream.ctx, stream.cancel = context.WithCancel(ctx)
 	defer s.endStream(stream)
-	socket, err := s.router.endpoint.Dial(stream.ctx, member.Name, member.Address, transport.ChannelRouting)
+	request, endpoint := &wire.RoutingRequest{LeaderOnly: leaderOnly}, *s.router.endpoint
+	endpoint.OnDial = func(_ string, software model.Software) { request.AcceptsPacked = software.Max >= model.PackedRoutesVersion }
+	socket, err := endpoint.Dial(stream.ctx, member.Name, member.Address, transport.ChannelRouting)
 	if err != nil {
 		s.router.mutex.Lock()
 		defer s.router.mutex.Unlock()
@@ -203,12 +206,13 @@ func (s *subscription) runStream(ctx context.Context, member config.Meta, leader
 	context.AfterFunc(stream.ctx, conn.Close)
 	known, _ := s.directory.GetList()
 	conn.Send(cmp.Or(known, &model.MemberList{})) // The member answers with each newer list.
-	conn.Send(&wire.RoutingRequest{LeaderOnly: leaderOnly})
+	conn.Send(request)
 	redirects := make(chan struct{}, 1)
 	go s.repeatRequests(stream, redirects, func() {
 		watchdog.Reset(silenceTimeout)
-		conn.Send(&wire.RoutingRequest{LeaderOnly: leaderOnly})
+		conn.Send(request)
 	})
+	decoder := routepack.NewDecoder(s.router.cluster.Partitions)
 	for hasReplied := false; ; {
 		message, _ := conn.Receive()
 		if list, isList := message.(*model.MemberList); isList {
@@ -233,7 +237,7 @@ func (s *subscription) runStream(ctx context.Context, member config.Meta, leader
 			return
 		}
 		hasReplied = true
-		if err := s.router.checkReply(reply); err != nil {
+		if err := cmp.Or(s.router.checkReply(reply), decoder.Unpack(reply)); err != nil {
 			cmp.Or(s.router.endpoint.Logger, slog.Default()).Warn("ignored routes", "member", member.Name, "error", err)
 			<-stream.ctx.Done() // The watchdog limits the rate of this warning.
 			return

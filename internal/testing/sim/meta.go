@@ -2,13 +2,13 @@ package sim
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
+	"github.com/pinecrest-freight/salvor/internal/network/routepack"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -41,6 +41,8 @@ type metaGroup struct {
 	electionEntryCount uint64
 	// onCommit, if not nil, runs after each commit.
 	onCommit func()
+	// onPublish, if not nil, observes each message to the routing subscribers.
+	onPublish func(wire.Message)
 }
 
 // metaLeader implements meta.Driver for one leadership.
@@ -53,7 +55,11 @@ type metaLeader struct {
 	// unapplied holds the committed entries that service has not applied.
 	unapplied []logEntry
 	// conns lists the runs that have connected, in the order of their connection IDs.
-	conns []*nodeRun
+	conns   []*nodeRun
+	connIDs map[*nodeRun]uint64
+	// The clients' routes pass through routeEncoder and routeDecoder.
+	routeEncoder routepack.Encoder
+	routeDecoder *routepack.Decoder
 }
 
 // followerDriver is the meta.Driver of a follower, which only publishes routes.
@@ -118,7 +124,8 @@ func (c *Cluster) DeposeLeader(lingerFor time.Duration) {
 func (c *Cluster) ElectLeader() {
 	c.DeposeLeader(0)
 	c.meta.term++
-	leader := &metaLeader{process: c.newProcess(Meta), term: c.meta.term}
+	leader := &metaLeader{process: c.newProcess(Meta), term: c.meta.term, connIDs: make(map[*nodeRun]uint64)}
+	leader.routeDecoder = routepack.NewDecoder(c.Config.Partitions)
 	c.tracef("elect the leader of term %d", leader.term)
 	leader.service = meta.NewService(leader, cmp.Or(c.meta.file, c.Config), c.logger)
 	leader.service.MassRecoveryCount = cmp.Or(c.meta.massRecoveryCount, leader.service.MassRecoveryCount)
@@ -326,6 +333,11 @@ func (l *metaLeader) SendNode(connection uint64, message wire.Message) {
 }
 
 func (l *metaLeader) PublishRoutes(reply *wire.RoutingReply) {
+	reply = l.routeEncoder.PackUpdate(reply, l.service.GetCopies)
+	if onPublish := l.cluster.meta.onPublish; onPublish != nil {
+		onPublish(reply)
+	}
+	l.cluster.checkError(l.routeDecoder.Unpack(reply))
 	for _, route := range reply.Routes {
 		if l.cluster.meta.leader == l {
 			l.cluster.clients.routes[route.Partition] = route
@@ -334,10 +346,11 @@ func (l *metaLeader) PublishRoutes(reply *wire.RoutingReply) {
 }
 
 func (l *metaLeader) getConnection(run *nodeRun) meta.Connection {
-	if !slices.Contains(l.conns, run) {
+	if l.connIDs[run] == 0 {
 		l.conns = append(l.conns, run)
+		l.connIDs[run] = uint64(len(l.conns))
 	}
-	return meta.Connection{ID: uint64(slices.Index(l.conns, run) + 1), Name: l.cluster.Config.Nodes[run.machine.ID].Name}
+	return meta.Connection{ID: l.connIDs[run], Name: l.cluster.Config.Nodes[run.machine.ID].Name}
 }
 
 func (l *metaLeader) handleNodeMessage(run *nodeRun, message wire.Message) {
