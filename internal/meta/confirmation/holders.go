@@ -164,7 +164,8 @@ func (t *Tracker) sendMissingData(h *holder) (hasSent bool) {
 		t.sendRequest(h, slices.Clone(entries[:count]), nil)
 		h.sent, entries = entries[count-1].Revision, entries[count:]
 	}
-	for chunk := t.snapshot.takeChunk(h); chunk != nil; chunk, hasSent = t.snapshot.takeChunk(h), true {
+	takeChunk := func() *model.SnapshotChunk { return t.snapshot.takeChunk(h, t.now, t.tail.hasGap()) }
+	for chunk := takeChunk(); chunk != nil; chunk, hasSent = takeChunk(), true {
 		t.sendRequest(h, nil, chunk)
 	}
 	return hasSent

@@ -12,6 +12,9 @@ const (
 	// chunkWindow bounds the bytes of a snapshot in flight to one holder, behind which an entry may have to wait.
 	chunkSize   = 512 << 10
 	chunkWindow = 2 * chunkSize
+	// backgroundSnapshotRate bounds the bytes per second, to all holders together, of a snapshot that no entry awaits. A burst
+	// would fill the leader's link ahead of the lease renewals.
+	backgroundSnapshotRate = 32 << 20
 	// snapshotInterval is the least time between the starts of two snapshots that no entry awaits.
 	snapshotInterval = time.Second
 	// maxSnapshotDelay bounds how long a busy leader defers such a snapshot.
@@ -38,6 +41,8 @@ type snapshotTransfer struct {
 	isRequested bool
 	// currentAt is the last time at which no snapshot was due.
 	currentAt, nextStartAt time.Duration
+	// pacedUntil is when the chunks so far will have been sent at backgroundSnapshotRate.
+	pacedUntil time.Duration
 }
 
 func (s *snapshotTransfer) isHeldBy(h *holder) bool {
@@ -46,13 +51,18 @@ func (s *snapshotTransfer) isHeldBy(h *holder) bool {
 
 func (s *snapshotTransfer) isHeldByQuorum() bool { return !s.id.Revision.IsAfter(s.base) }
 
-// takeChunk returns the next chunk to send to h, or nil.
-func (s *snapshotTransfer) takeChunk(h *holder) *model.SnapshotChunk {
+// takeChunk returns the next chunk to send to h, or nil. isAwaited is set if an entry awaits the snapshot.
+func (s *snapshotTransfer) takeChunk(h *holder, now time.Duration, isAwaited bool) *model.SnapshotChunk {
 	offset := max(h.sentOffset, h.syncedOffset)
 	if s.phase != snapshotSending || offset == 0 && s.isHeldByQuorum() || offset >= min(s.id.Size, h.syncedOffset+chunkWindow) {
 		return nil
 	}
-	h.sentOffset = min(offset+chunkSize, s.id.Size)
+	if !isAwaited && s.pacedUntil > now+chunkSize*time.Second/backgroundSnapshotRate {
+		return nil
+	}
+	if h.sentOffset = min(offset+chunkSize, s.id.Size); !isAwaited {
+		s.pacedUntil = max(s.pacedUntil, now) + time.Duration(h.sentOffset-offset)*time.Second/backgroundSnapshotRate
+	}
 	return &model.SnapshotChunk{Snapshot: s.id, Offset: offset, Data: s.data[offset:h.sentOffset]}
 }
 

@@ -21,6 +21,8 @@ type fixture struct {
 	runs map[string]model.RunID
 	// requests holds each node's unanswered requests.
 	requests map[string][]*wire.HoldRequest
+	// onRequest may be nil.
+	onRequest func(*wire.HoldRequest)
 }
 
 // newFixture puts node i in rack i mod rackCount. Its log is confirmed.
@@ -41,7 +43,9 @@ func (f *fixture) GetLiveRun(name string) model.RunID { return f.runs[name] }
 func (f *fixture) IsDiskUnusable(string) bool         { return false }
 
 func (f *fixture) SendRequest(name string, request *wire.HoldRequest) {
-	f.requests[name] = append(f.requests[name], request)
+	if f.requests[name] = append(f.requests[name], request); f.onRequest != nil {
+		f.onRequest(request)
+	}
 }
 
 func (f *fixture) EncodeSnapshot(_ model.Revision, done func(model.HeldSnapshot, []byte)) {
@@ -203,4 +207,20 @@ func TestOnlyASnapshotConfirmsEntriesThatTheLeaderLacks(t *testing.T) {
 	f.answerRequests("n1")
 	require.True(t, f.tail.IsConfirmed(revision))
 	require.Equal(t, revision, f.snapshot.base)
+}
+
+func TestSnapshotThatNoEntryAwaitsIsPaced(t *testing.T) {
+	f := newFixture(120, 40)
+	f.StartSnapshotIfDue(f.now, f.tail.committed, false)
+	startedAt, sentSize := f.now, 0
+	f.onRequest = func(request *wire.HoldRequest) {
+		sentSize += len(request.Chunk.Data)
+		require.LessOrEqual(t, float64(sentSize), 2*chunkSize+backgroundSnapshotRate*(f.now-startedAt).Seconds())
+	}
+	for f.snapshot.phase != snapshotIdle {
+		require.Less(t, f.now-startedAt, 2*time.Second)
+		f.advanceTime(10 * time.Millisecond)
+		f.answerRequests(f.listAwaitedNodes()...)
+	}
+	require.Equal(t, f.tail.committed, f.snapshot.base)
 }

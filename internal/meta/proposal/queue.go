@@ -43,7 +43,11 @@ func (q *Queue) IsDecommissionProposed(node model.NodeID) bool {
 func (q *Queue) SubmitNext() {
 	command := q.Next
 	command.Stamp, q.Next, q.inFlight = q.Stamp, metastate.Command{}, append(q.inFlight, &command)
-	q.Driver.Propose(q.Term, command.Encode)
+	if q.State.Definition.HasVersion(model.ZstandardCommandVersion) && command.Rebuild == nil { // A rebuilt state may have an earlier version.
+		q.Driver.Propose(q.Term, command.EncodeWithZstandard)
+	} else {
+		q.Driver.Propose(q.Term, command.Encode)
+	}
 }
 
 // TakeOldest removes the first entry in flight, which the caller applies.

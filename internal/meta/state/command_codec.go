@@ -2,8 +2,10 @@ package state
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -11,31 +13,57 @@ const (
 	// compressedFormatVersion is the first byte of a command whose other bytes are the result of EncodeVersioned as one
 	// S2 block.
 	compressedFormatVersion = 3
+	// zstandardFormatVersion is the same for one Zstandard frame. It needs model.ZstandardCommandVersion.
+	zstandardFormatVersion = 4
 	// A command of less than minCompressedSize bytes takes one sector of the Raft log either way.
 	minCompressedSize = 4000
 	maxCompressedSize = 64 << 20
 )
 
-// Encode returns the Raft entry of the command.
+var (
+	getCompressor = sync.OnceValue(func() *zstd.Encoder {
+		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), // The options are valid.
+			zstd.WithEncoderConcurrency(2), zstd.WithWindowSize(1<<20))
+		return compressor
+	})
+	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
+		decompressor, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxCompressedSize)) // The option is valid.
+		return decompressor
+	})
+)
+
+// Encode returns the Raft entry of the command, in a format that every cluster version permits.
 func (c *Command) Encode() []byte {
+	return c.encodeWith(func(data []byte) []byte { return append([]byte{compressedFormatVersion}, s2.Encode(nil, data)...) })
+}
+
+// EncodeWithZstandard is Encode for model.ZstandardCommandVersion. The leader sends each entry to up to 24 holders.
+func (c *Command) EncodeWithZstandard() []byte {
+	return c.encodeWith(func(data []byte) []byte { return getCompressor().EncodeAll(data, []byte{zstandardFormatVersion}) })
+}
+
+func (c *Command) encodeWith(compress func([]byte) []byte) []byte {
 	data := EncodeVersioned(c)
 	if len(data) < minCompressedSize || len(data) > maxCompressedSize {
 		return data
 	}
-	return append([]byte{compressedFormatVersion}, s2.Encode(nil, data)...)
+	return compress(data)
 }
 
-// Decode decodes a result of Encode.
+// Decode decodes a result of Encode or EncodeWithZstandard.
 func (c *Command) Decode(data []byte) error { return decodeCommand(data, c) }
 
-func decodeCommand(data []byte, value msgp.Unmarshaler) error {
-	if len(data) == 0 || data[0] != compressedFormatVersion {
-		return DecodeVersioned(data, value)
+func decodeCommand(data []byte, value msgp.Unmarshaler) (err error) {
+	switch {
+	case len(data) == 0:
+	case data[0] == zstandardFormatVersion:
+		data, err = getDecompressor().DecodeAll(data[1:], nil)
+	case data[0] == compressedFormatVersion:
+		if size, _ := s2.DecodedLen(data[1:]); size > maxCompressedSize { // s2.Decode repeats the error.
+			return fmt.Errorf("compressed command has %d bytes, limit is %d", size, maxCompressedSize)
+		}
+		data, err = s2.Decode(nil, data[1:])
 	}
-	if size, _ := s2.DecodedLen(data[1:]); size > maxCompressedSize { // s2.Decode repeats the error.
-		return fmt.Errorf("compressed command has %d bytes, limit is %d", size, maxCompressedSize)
-	}
-	data, err := s2.Decode(nil, data[1:])
 	if err != nil {
 		return fmt.Errorf("decompress a command: %w", err)
 	}

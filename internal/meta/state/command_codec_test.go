@@ -22,7 +22,10 @@ func TestLargeCommandIsCompressed(t *testing.T) {
 	plain := EncodeVersioned(command)
 	compressed := command.Encode()
 	require.Less(t, len(compressed), len(plain)/2)
-	for _, data := range [][]byte{plain, compressed} {
+	dense := command.EncodeWithZstandard()
+	require.Less(t, len(dense), len(compressed))
+	require.Error(t, new(Command).Decode(dense[:len(dense)-1]))
+	for _, data := range [][]byte{plain, compressed, dense} {
 		decoded := &Command{}
 		require.NoError(t, decoded.Decode(data))
 		require.Equal(t, command.Limits, decoded.Limits)
@@ -37,6 +40,7 @@ func TestCompressedCommandHasASizeLimit(t *testing.T) {
 
 func FuzzDecodeCommand(f *testing.F) {
 	f.Add(newLargeCommand().Encode())
+	f.Add(newLargeCommand().EncodeWithZstandard())
 	f.Add([]byte{compressedFormatVersion})
 	f.Fuzz(func(_ *testing.T, data []byte) { _ = new(Command).Decode(data) })
 }
