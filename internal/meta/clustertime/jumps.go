@@ -3,7 +3,6 @@ package clustertime
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -117,7 +116,7 @@ func (k *Keeper) addTrustedTime(assignment *wire.TimeAssignment, node model.Node
 // provisional, or by its own wall clock if that is 0.
 func (k *Keeper) estimateDisputedTime(node model.NodeID, provisional model.ClusterTime) model.ClusterTime {
 	jump := max(k.State.ClockJump, 0)
-	wall, isKnown := k.readings[node]
+	wall, isKnown := k.readings.getReading(node)
 	if !isKnown {
 		return toClusterTime(jump)
 	} else if provisional != 0 {
@@ -125,7 +124,7 @@ func (k *Keeper) estimateDisputedTime(node model.NodeID, provisional model.Clust
 	}
 	// Until the clocks agree, any of them may be right that is not behind the stored time.
 	earliest, storedWall := wall-jump, k.getStoredWall()
-	for _, clock := range slices.AppendSeq(append(k.listMemberClocks(maxReadingDelay), k.getOwnOffset()), maps.Values(k.readings)) {
+	for _, clock := range slices.Concat(k.listMemberClocks(maxReadingDelay), []Offset{k.getOwnOffset()}, k.readings.listLowestFrom(storedWall-maxFollowedStep)) {
 		if clock >= storedWall-maxFollowedStep {
 			earliest = min(earliest, clock-jump)
 		}

@@ -48,9 +48,10 @@ type Keeper struct {
 	// isMedianDecisive is set while the votes determine the offset of clock, and isMedianShared while two of them, or two members, show it.
 	isMedianDecisive, isMedianShared bool
 	sentRenewals                     map[model.NodeID]sentRenewals
-	// readings holds each node's last reported wall clock, and offsets the last one that was certainly not late. An offset
-	// is a vote, so it ends when its node is down or a later reading contradicts it.
-	readings, offsets map[model.NodeID]Offset
+	readings                         readingSet
+	// offsets holds each node's last reading that was certainly not late. An offset is a vote, so it ends when its node is down or a
+	// later reading contradicts it.
+	offsets map[model.NodeID]Offset
 	// memberReadings is indexed by name. needsMemberClocks is set while the racks' votes are not decisive.
 	memberReadings    map[string]memberReading
 	needsMemberClocks bool
@@ -66,7 +67,7 @@ type Keeper struct {
 
 func NewKeeper(view *leadership.View, proposals *proposal.Queue, nodes *liveness.Tracker, outbox *assignment.Outbox) *Keeper {
 	return &Keeper{
-		View: view, proposals: proposals, nodes: nodes, outbox: outbox, readings: map[model.NodeID]Offset{},
+		View: view, proposals: proposals, nodes: nodes, outbox: outbox,
 		offsets: map[model.NodeID]Offset{}, memberReadings: map[string]memberReading{}, sentRenewals: map[model.NodeID]sentRenewals{},
 		isWitnessHeard: map[model.NodeID]bool{}, isMemberHeard: map[string]bool{}, witnesses: map[string]timeline{},
 	}
@@ -98,11 +99,12 @@ func (k *Keeper) NoteSentRenewal(node model.NodeID, sequence uint64) {
 func (k *Keeper) HandleTimeReport(session *liveness.Session, report wire.TimeReport, renewed uint64) {
 	isRecent := k.sentRenewals[session.GetNode()].isRecent(renewed, k.Now())
 	if report.WallTime != 0 {
-		k.readings[session.GetNode()] = time.Duration(report.WallTime) - k.Now()
+		k.readings.setReading(session.GetNode(), time.Duration(report.WallTime)-k.Now())
 	}
+	reading, _ := k.readings.getReading(session.GetNode())
 	if report.WallTime != 0 && isRecent {
-		k.offsets[session.GetNode()] = k.readings[session.GetNode()]
-	} else if (k.readings[session.GetNode()] - k.offsets[session.GetNode()]).Abs() > Tolerance {
+		k.offsets[session.GetNode()] = reading
+	} else if (reading - k.offsets[session.GetNode()]).Abs() > Tolerance {
 		delete(k.offsets, session.GetNode())
 	}
 	k.noteWitness(session.GetNode(), report.Trusted, isRecent)
@@ -122,7 +124,7 @@ func (k *Keeper) HandleTimeReport(session *liveness.Session, report wire.TimeRep
 
 // AdvanceClusterTime follows the wall clocks, and proposes the time once it has passed an awaited expiry.
 func (k *Keeper) AdvanceClusterTime() {
-	if len(k.readings) > 0 && k.Now() >= k.nextUpdateAt {
+	if k.readings.getCount() > 0 && k.Now() >= k.nextUpdateAt {
 		maps.DeleteFunc(k.offsets, func(node model.NodeID, _ Offset) bool { return !k.nodes.GetSession(node).IsLive() })
 		own := k.getOwnOffset()
 		votes := k.listClockVotes(own)
@@ -171,7 +173,7 @@ func (k *Keeper) GetTimeAssignment(node model.NodeID) wire.TimeAssignment {
 	} else {
 		assignment.Provisional = k.getProvisionalTime(node)
 		assignment.Disputed = k.estimateDisputedTime(node, assignment.Provisional)
-		if reading, isKnown := k.readings[node]; isKnown && k.latest-reading > Tolerance {
+		if reading, isKnown := k.readings.getReading(node); isKnown && k.latest-reading > Tolerance {
 			assignment.Latest = model.ClusterTime((k.Now() + k.latest).Milliseconds())
 		}
 	}

@@ -25,7 +25,7 @@ type memberReading struct {
 
 // NeedsMemberClocks reports whether the driver must call HandleMemberClock, several times in each memberReadingLifetime.
 func (k *Keeper) NeedsMemberClocks() bool {
-	return k.needsMemberClocks || (len(k.readings) == 0 || !k.trusted.isStarted || k.trusted.IsTentative) && k.hasMembersOnTwoMachines()
+	return k.needsMemberClocks || (k.readings.getCount() == 0 || !k.trusted.isStarted || k.trusted.IsTentative) && k.hasMembersOnTwoMachines()
 }
 
 // NeedsMemberWitness reports whether the driver must call HandleMemberClock for the named member, whatever NeedsMemberClocks returns.

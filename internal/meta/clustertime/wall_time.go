@@ -2,9 +2,7 @@ package clustertime
 
 import (
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
@@ -14,7 +12,7 @@ import (
 
 // getProvisionalTime returns wire.TimeAssignment.Provisional. It only dates entries, so it counts clocks that may not be independent.
 func (k *Keeper) getProvisionalTime(node model.NodeID) model.ClusterTime {
-	reading, isKnown := k.readings[node]
+	reading, isKnown := k.readings.getReading(node)
 	if !isKnown {
 		return 0
 	}
@@ -26,7 +24,7 @@ func (k *Keeper) getProvisionalTime(node model.NodeID) model.ClusterTime {
 		}
 		offsets = nil // The leader may share the node's clock.
 	}
-	lower, upper := GetMedians(slices.AppendSeq(offsets, maps.Values(k.readings)))
+	lower, upper := k.readings.getMedians(offsets...)
 	if median := min(max(own, lower), upper); (reading - median).Abs() > Tolerance {
 		return model.ClusterTime((k.Now() + median).Milliseconds())
 	}
@@ -35,13 +33,8 @@ func (k *Keeper) getProvisionalTime(node model.NodeID) model.ClusterTime {
 
 // isOutvoted reports whether most readings differ from reading by more than their delay explains.
 func (k *Keeper) isOutvoted(reading Offset) bool {
-	agreeingCount := 0
-	for _, other := range k.readings {
-		if other-reading <= Tolerance && reading-other <= maxClockError {
-			agreeingCount++
-		}
-	}
-	return 2*agreeingCount < len(k.readings)
+	agreeingCount := k.readings.countBelow(reading+Tolerance+1) - k.readings.countBelow(reading-maxClockError)
+	return 2*agreeingCount < k.readings.getCount()
 }
 
 // GetCorrectedWallTime replaces the leader's wrong wall clock by the median one, as a node does for its entries. The times of
@@ -53,7 +46,7 @@ func (k *Keeper) GetCorrectedWallTime() int64 {
 	if k.clock.IsAgreed() {
 		clockError = k.clock.GetError(own)
 	} else if k.isOutvoted(own) {
-		lower, upper := GetMedians(slices.AppendSeq([]Offset{own}, maps.Values(k.readings)))
+		lower, upper := k.readings.getMedians(own)
 		clockError = own - min(max(own, lower), upper)
 	}
 	if clockError.Abs() > Tolerance {

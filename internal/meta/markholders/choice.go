@@ -107,7 +107,7 @@ func (t *Tracker) planHolders(now time.Duration, node model.NodeID, suspects []m
 		}
 	case now < plan.searchedAt+t.scaleByNodeCount(minSearchIntervalPerNode) && plan.searchAt != 0:
 	case plan.isEnabled && (now >= plan.searchAt || now >= plan.changedAt+holderSearchDelay && hasLaggard):
-		plan.expectedCount = t.getHolderCount(node, limit)
+		plan.expectedCount = min(limit, t.getNeededCount(now, node))
 		plan.searchedPeerCount = len(t.listPeers(node, plan.expectedCount))
 		holders = t.chooseHolders(now, node, holders, plan.expectedCount)
 		interval := min((now-plan.changedAt)/holderSearchAgeDivisor, maxHolderSearchInterval)
@@ -164,15 +164,23 @@ func (t *Tracker) listPeers(node model.NodeID, enoughCount int) (peers []model.N
 	return peers
 }
 
-// getHolderCount returns the number of holders that node should have.
-func (t *Tracker) getHolderCount(node model.NodeID, limit int) int {
+// getNeededCount returns the number of holders that node should have without a limit. The searches of a zone share it for their
+// least interval, because it reads every node.
+func (t *Tracker) getNeededCount(now time.Duration, node model.NodeID) int {
+	own := t.getLocation(node)
+	if now >= t.neededCountsExpiry {
+		t.neededCounts, t.neededCountsExpiry = make(map[string]int), now+t.scaleByNodeCount(minSearchIntervalPerNode)
+	} else if count, isKnown := t.neededCounts[own.Zone]; isKnown {
+		return count
+	}
 	var locations []placement.Location
 	for other := range model.NodeID(len(t.cluster.State.Nodes)) {
 		if t.getRun(other) != 0 && !t.cluster.State.GetNode(other).Decommissioned {
 			locations = append(locations, t.getLocation(other))
 		}
 	}
-	return min(limit, countNeededHolders(t.getLocation(node), locations))
+	t.neededCounts[own.Zone] = countNeededHolders(own, locations)
+	return t.neededCounts[own.Zone]
 }
 
 // countHeldMarks returns, by node, the number of runs whose holder it is or is about to become.

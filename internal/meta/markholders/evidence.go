@@ -70,7 +70,10 @@ func (t *Tracker) refreshHeldGrants(now time.Duration, holder model.NodeID) {
 	if plan.listedRun == run && now < plan.listedAt+grantListInterval {
 		return
 	}
-	t.forgetRemovedRuns()
+	if now >= t.nextForgetAt {
+		t.nextForgetAt = now + time.Second
+		t.forgetRemovedRuns()
+	}
 	t.queryMarks(holder)
 	grants := &wire.GrantList{}
 	for owner := range model.NodeID(len(t.cluster.State.Nodes)) {

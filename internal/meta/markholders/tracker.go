@@ -38,7 +38,13 @@ type Cluster struct {
 // Tracker is what one leadership knows of mark holders, beyond the replicated state.
 type Tracker struct {
 	cluster Cluster
-	nodes   map[model.NodeID]*nodeState
+	// nodes is indexed by model.NodeID.
+	nodes []*nodeState
+	// nextForgetAt is the earliest time of the next forgetRemovedRuns.
+	nextForgetAt time.Duration
+	// neededCounts has the results of getNeededCount by zone.
+	neededCounts       map[string]int
+	neededCountsExpiry time.Duration
 
 	queries  map[model.GrantID]*markQuery
 	verdicts recovery.MarkVerdicts
@@ -82,14 +88,14 @@ type nodeState struct {
 // NewTracker returns the Tracker of a new leadership.
 func NewTracker(cluster Cluster) *Tracker {
 	return &Tracker{
-		cluster: cluster, nodes: make(map[model.NodeID]*nodeState),
+		cluster: cluster,
 		queries: make(map[model.GrantID]*markQuery), verdicts: make(recovery.MarkVerdicts), lateWitnesses: make(map[copyKey]model.Ballot),
 	}
 }
 
 func (t *Tracker) getNodeState(node model.NodeID) *nodeState {
-	if t.nodes[node] == nil {
-		t.nodes[node] = &nodeState{}
+	for int(node) >= len(t.nodes) {
+		t.nodes = append(t.nodes, &nodeState{})
 	}
 	return t.nodes[node]
 }
