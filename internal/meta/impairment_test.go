@@ -21,7 +21,7 @@ func TestWriteSetOpensWithTwoMembersDespiteTwoImpairedReplicas(t *testing.T) {
 	record.Sealed = true
 	for index := range record.Copies {
 		record.Copies[index].Role = model.RoleAssembler
-		l.executor.HandleChangeRequest(l.nodes.ListSessions()[index], wire.ChangeRequest{Kind: wire.ChangeAssembled, Ballot: 5, Since: 1})
+		l.executor.HandleChangeRequest(l.nodes.ListSessions()[index], wire.ChangeRequest{Kind: wire.ChangeAssembled, Ballot: 5, Since: 1}, false)
 	}
 	driver.now += time.Second
 	l.ReadClock()

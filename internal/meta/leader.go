@@ -187,6 +187,7 @@ func (l *Leader) tick() {
 	l.definitions.TickRetainedState()
 	l.partitions.ExpireTimers()
 	l.executor.TickHandoffs()
+	l.executor.TickLimits()
 	l.TickTableVerification()
 	l.prover.TickSurveys()
 	l.archiveReader.TickSealedEnds()
@@ -200,6 +201,9 @@ func (l *Leader) tick() {
 
 func (l *Leader) flush() {
 	l.ReadClock()
+	if l.partitions.IsRecoveringMany() {
+		l.sendRenewals() // The application and the planning below may take tens of milliseconds.
+	}
 	l.commits.AdvanceCommits()
 	if !l.IsSettled() && l.HasSupportedDefinition() && l.HasBallotBase() {
 		if l.IsBootstrapped() && l.Now()-l.StartedAt >= leadership.SettleTimeout && l.registrar.RegisterRestartedNodes() ||
@@ -228,12 +232,18 @@ func (l *Leader) flush() {
 	l.outbox.Flush(l.commits.MayAssign, l.completeAssignment)
 }
 
+// sendRenewals sends the granted renewals with the state that is applied now, and starts the confirmation of the next ones.
+func (l *Leader) sendRenewals() {
+	l.clock.AdvanceClusterTime()
+	l.nodes.StartRenewals()
+	l.outbox.Flush(l.commits.MayAssign, l.completeAssignment)
+}
+
 func (l *Leader) completeAssignment(node model.NodeID, assignment *wire.Assignment) {
 	assignment.Nonce, assignment.Budget = l.registrar.GetNonce(node), l.scheduler.GetBudget(node)
-	assignment.Health, assignment.FullNodes = l.nodes.GetHealthCheck(node), l.nodes.ListFullNodes()
+	assignment.Health = l.nodes.GetHealthCheck(node)
 	assignment.Marks, assignment.Time = l.marks.TakeAssignment(node), l.clock.GetTimeAssignment(node)
 	assignment.IsMassRecovery = l.partitions.IsRecoveringMany()
-	assignment.DownNodes, assignment.LoneFullNodes = l.nodes.ListDownNodes(), l.nodes.ListLoneFullNodes()
 	l.clock.NoteSentRenewal(node, assignment.Renewal)
 	l.commits.MarkUnconfirmed(assignment)
 }

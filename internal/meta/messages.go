@@ -87,7 +87,7 @@ func (l *Leader) handleHeartbeat(connection leadership.Connection, session *live
 	for _, change := range heartbeat.Changes {
 		// A limit request names a record by its index, which a rebuild restarts.
 		if int(change.Partition) < l.partitions.GetCount() && (change.Kind != wire.ChangeLimit || heartbeat.Applied.Epoch == l.State.Applied.Epoch) {
-			l.executor.HandleChangeRequest(session, change)
+			l.executor.HandleChangeRequest(session, change, heartbeat.Sequence != 0 && !heartbeat.Resume)
 		}
 	}
 	for _, donation := range heartbeat.Donations {

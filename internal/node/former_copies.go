@@ -44,7 +44,7 @@ func (n *Node) reportFormerCopies(now time.Duration) {
 	if len(state.copies) == 0 {
 		return
 	}
-	heartbeat := n.newHeartbeat(nil)
+	heartbeat := n.newHeartbeat()
 	for _, replayed := range state.copies {
 		// With ballot 0, the request changes no record.
 		request := wire.ChangeRequest{Kind: wire.ChangeNoRole, Partition: replayed.replica.GetPartition()}

@@ -37,6 +37,9 @@ type leaseState struct {
 	// savedProgress holds the last progress reported for each partition.
 	savedProgress map[model.PartitionID]wire.Progress
 	donations     donationReport
+	requests      requestFilter
+	// nodeListsID is the wire.Assignment.NodeListsID of the lists that the node has.
+	nodeListsID uint64
 }
 
 // HasLease reports whether the node may serve reads without asking its backups. The lease must hold on both clocks, because a
@@ -58,6 +61,7 @@ func (n *Node) HandleMetaConnected() {
 		clear(n.budget.reportedSizes)
 		n.budget.measureAt = 0
 		n.lease.resume = true
+		n.lease.requests.reset()
 		n.sendHeartbeat(n.driver.Now())
 		n.repeatCommitReports()
 	}
@@ -129,7 +133,7 @@ func (n *Node) handleAssignment(assignment *wire.Assignment) {
 		return
 	}
 	if !lease.applied.IsAfter(assignment.Revision) {
-		if !n.followLineage(assignment) {
+		if assignment.OmitsNodeLists && assignment.NodeListsID != lease.nodeListsID || !n.followLineage(assignment) {
 			lease.reportDue, lease.resume = true, true
 			return
 		}
@@ -146,8 +150,13 @@ func (n *Node) handleAssignment(assignment *wire.Assignment) {
 		for _, record := range assignment.Records {
 			n.applyRecordLazily(record)
 		}
-		n.env.FullNodes, n.env.DownNodes = assignment.FullNodes, assignment.DownNodes
-		n.env.LoneFullNodes = assignment.LoneFullNodes
+		if !assignment.OmitsNodeLists {
+			n.env.FullNodes, n.env.LoneFullNodes = assignment.FullNodes, assignment.LoneFullNodes
+			n.env.DownNodes, lease.nodeListsID = assignment.ListDownNodes(), assignment.NodeListsID
+		}
+		if assignment.Revision.Epoch != lease.applied.Epoch {
+			lease.requests.reset() // A new service epoch starts a new leadership on the same connection.
+		}
 		previous := n.budget.assigned
 		n.marks.ApplyHolders(assignment.Marks.Holders)
 		n.heldMarks.ApplyAssignment(&assignment.Marks)
@@ -262,7 +271,7 @@ func (n *Node) tickHeartbeat(now time.Duration) {
 	}
 }
 
-// sendHeartbeat asks for a renewal, and repeats every open change request.
+// sendHeartbeat asks for a renewal, and has the open change requests that the leader lacks.
 func (n *Node) sendHeartbeat(now time.Duration) {
 	lease := &n.lease
 	lease.sequence++
@@ -272,7 +281,8 @@ func (n *Node) sendHeartbeat(now time.Duration) {
 	if n.HasSpace() {
 		n.appendLazily(n.saveRevision)
 	}
-	heartbeat := n.newHeartbeat(n.replicas)
+	heartbeat := n.newHeartbeat()
+	heartbeat.Changes = n.collectChanges(n.replicas, true)
 	heartbeat.Sequence, heartbeat.Rebuild, heartbeat.Health = lease.sequence, n.newRebuildReport(now), n.takeHealthReport(now)
 	heartbeat.Donations = n.collectDonations()
 	if now >= lease.nextProgressAt {
@@ -282,18 +292,32 @@ func (n *Node) sendHeartbeat(now time.Duration) {
 	n.driver.SendMeta(heartbeat)
 }
 
-func (n *Node) newHeartbeat(replicas []*replica.Replica) *wire.Heartbeat {
+func (n *Node) newHeartbeat() *wire.Heartbeat {
 	heartbeat := &wire.Heartbeat{
 		Run: n.identity.current.Run, Renewed: n.lease.renewed, Nonce: n.lease.nonce,
 		Applied: n.lease.applied, Resume: n.lease.resume, Stats: n.getStats(), Origin: n.identity.current.Definition.GetOrigin(),
 	}
 	heartbeat.Marks, heartbeat.Time, heartbeat.Disk = n.takeMarkReport(), n.newTimeReport(), n.getDiskRevisions()
 	heartbeat.HasLostHeldData = n.heldLog.GetSummary().Loss != ""
-	for _, r := range replicas {
-		heartbeat.Changes = r.AppendChanges(heartbeat.Changes)
-	}
 	n.lease.diskUnusable, n.lease.resume = heartbeat.Stats.DiskUnusable, false
 	return heartbeat
+}
+
+// collectChanges returns the open change requests of replicas. If omitsSent is set, it omits those that the leader has.
+func (n *Node) collectChanges(replicas []*replica.Replica, omitsSent bool) (changes []wire.ChangeRequest) {
+	lease := &n.lease
+	for _, r := range replicas {
+		start := len(changes)
+		switch changes = r.AppendChanges(changes); {
+		case len(changes) == start:
+			lease.requests.noteNone(r.GetPartition())
+		case !omitsSent:
+			lease.requests.noteSent(r.GetRecord(), changes[start:], lease.sequence)
+		case !lease.requests.takeIfDue(r.GetRecord(), changes[start:], lease.sequence, lease.renewed):
+			changes = changes[:start]
+		}
+	}
+	return changes
 }
 
 // collectProgress returns the primaries' committed points that changed since they were last reported.
@@ -313,7 +337,9 @@ func (n *Node) collectProgress() (changed []wire.Progress) {
 // flushChanges sends the change requests that the last batch of events produced.
 func (n *Node) flushChanges() {
 	if n.isActive() && (n.lease.reportDue || len(n.changeQueue) > 0) {
-		n.driver.SendMeta(n.newHeartbeat(n.changeQueue))
+		heartbeat := n.newHeartbeat()
+		heartbeat.Changes = n.collectChanges(n.changeQueue, false)
+		n.driver.SendMeta(heartbeat)
 	}
 	for _, r := range n.changeQueue {
 		r.QueueFlags &^= queuedForChanges

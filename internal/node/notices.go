@@ -143,7 +143,7 @@ func (n *Node) reportContradictions(notices ...*notice) {
 		}
 	}
 	if len(reported) > 0 {
-		heartbeat := n.newHeartbeat(nil)
+		heartbeat := n.newHeartbeat()
 		heartbeat.Contradictions = reported
 		n.driver.SendMeta(heartbeat)
 	}

@@ -50,7 +50,7 @@ func (n *Node) advanceStop() {
 		for _, r := range n.replicas {
 			r.Resign()
 		}
-		heartbeat := n.newHeartbeat(nil)
+		heartbeat := n.newHeartbeat()
 		heartbeat.Leaving = true
 		n.driver.SendMeta(heartbeat)
 	}

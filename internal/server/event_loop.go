@@ -9,7 +9,8 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// maxBatchLength bounds the events between two flushes.
+// maxBatchLength bounds the events between two flushes, unless more have waited for the first. A flush may plan thousands of
+// partitions, so a heartbeat must not wait for one flush for every few events ahead of it.
 const maxBatchLength = 64
 
 // eventRunner serializes the events of a state machine.
@@ -24,9 +25,10 @@ type eventLoop struct {
 	mutex sync.Mutex
 	// waitingCount counts the events that have begun. The last of them flushes for all.
 	waitingCount atomic.Int32
-	batchLength  int
-	flush        func()
-	stopped      bool
+	// batchLength counts the events since the last flush, and backlogLength those that were waiting at its end.
+	batchLength, backlogLength int
+	flush                      func()
+	stopped                    bool
 }
 
 // run calls event, unless the loop has stopped.
@@ -39,9 +41,10 @@ func (l *eventLoop) run(event func()) {
 	}
 	event()
 	l.batchLength++
-	if l.waitingCount.Add(-1) == 0 || l.batchLength >= maxBatchLength {
+	if l.waitingCount.Add(-1) == 0 || l.batchLength >= max(maxBatchLength, l.backlogLength) {
 		l.batchLength = 0
 		l.flush()
+		l.backlogLength = int(l.waitingCount.Load())
 	}
 }
 

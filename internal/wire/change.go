@@ -32,7 +32,8 @@ const (
 	ChangeApprovalEnded
 )
 
-// ChangeRequest is a replica's request about its record. It is repeated until the record reflects it.
+// ChangeRequest is a replica's request about its record. The leader keeps it until the record reflects it. It may defer a
+// ChangeLimit in a Heartbeat with a Sequence.
 type ChangeRequest struct {
 	Partition model.PartitionID
 	Kind      ChangeKind

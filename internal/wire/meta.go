@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -92,6 +93,35 @@ type Assignment struct {
 	// LoneFullNodes, which is sorted, lists the other nodes that are at ReserveNeeded or above. Only their write sets of two accept no new
 	// value.
 	LoneFullNodes []model.NodeID
+	// NodeListsID, if nonzero, identifies the content of FullNodes, LoneFullNodes and DownNodeBitmap. OmitsNodeLists leaves those
+	// empty, because the run has been sent them. It needs model.NodeListsVersion.
+	NodeListsID    uint64
+	OmitsNodeLists bool
+	// DownNodeBitmap replaces DownNodes if NodeListsID is nonzero. It is a result of NewNodeBitmap.
+	DownNodeBitmap []byte
+}
+
+// NewNodeBitmap returns the bitmap in which each of nodes, which is sorted, has bit node%8 of byte node/8.
+func NewNodeBitmap(nodes []model.NodeID) []byte {
+	if len(nodes) == 0 {
+		return nil
+	}
+	bitmap := make([]byte, nodes[len(nodes)-1]/8+1)
+	for _, node := range nodes {
+		bitmap[node/8] |= 1 << (node % 8)
+	}
+	return bitmap
+}
+
+// ListDownNodes returns, in order, the nodes of DownNodes or DownNodeBitmap.
+func (a *Assignment) ListDownNodes() []model.NodeID {
+	nodes := slices.Clip(a.DownNodes)
+	for node := range 8 * len(a.DownNodeBitmap) {
+		if a.DownNodeBitmap[node/8]&(1<<(node%8)) != 0 {
+			nodes = append(nodes, model.NodeID(node))
+		}
+	}
+	return nodes
 }
 
 // FenceItem fences one partition at Ballot. Ballot 0 only asks for evidence.

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Assignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
@@ -116,6 +116,9 @@ func (z *Assignment) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.NodeListsID)
+	o = msgp.AppendBool(o, z.OmitsNodeLists)
+	o = msgp.AppendBytes(o, z.DownNodeBitmap)
 	return
 }
 
@@ -405,6 +408,30 @@ func (z *Assignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NodeListsID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NodeListsID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OmitsNodeLists, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OmitsNodeLists")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DownNodeBitmap, bts, err = msgp.ReadBytesBytes(bts, z.DownNodeBitmap)
+		if err != nil {
+			err = msgp.WrapError(err, "DownNodeBitmap")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -461,6 +488,7 @@ func (z *Assignment) Msgsize() (s int) {
 	for za0005 := range z.LoneFullNodes {
 		s += z.LoneFullNodes[za0005].Msgsize()
 	}
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BytesPrefixSize + len(z.DownNodeBitmap)
 	return
 }
 

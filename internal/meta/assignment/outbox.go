@@ -35,6 +35,8 @@ type destination struct {
 	// sentOwnIndex is the argument of ListOwnAddresses.
 	sentOwnIndex uint64
 	lineage      lineageCursor
+	// sentListsID is the liveness.NodeLists.ID that the run has been sent, or 0.
+	sentListsID uint64
 
 	// The next flush sends these, if queued is set.
 	queued        bool
@@ -97,7 +99,7 @@ func (o *Outbox) NoteApplied(session *liveness.Session, isResumed bool) {
 	target := o.getDestination(session.GetNode())
 	target.sent = max(target.sent, session.GetAppliedIndex())
 	if isResumed {
-		target.sent, target.sentOwnIndex, target.isCurrent = session.GetAppliedIndex(), 0, false
+		target.sent, target.sentOwnIndex, target.sentListsID, target.isCurrent = session.GetAppliedIndex(), 0, 0, false
 		o.ScheduleAssignment(session.GetNode())
 	}
 }
@@ -111,6 +113,7 @@ func (o *Outbox) ResetLineage(node model.NodeID, disk model.DiskRevisions) {
 func (o *Outbox) ResetRun(node model.NodeID) {
 	target := o.getDestination(node)
 	target.sent, target.renewal, target.fences, target.isCurrent, target.changed = 0, 0, nil, false, nil
+	target.sentListsID = 0
 }
 
 // Flush sends what is due to the nodes for which MayAssign holds. complete adds the other components' parts to an assignment.
@@ -155,6 +158,7 @@ func (o *Outbox) flushSession(session *liveness.Session, target *destination, co
 			Lease: definition.Settings.Lease, IsolationTimeout: definition.Settings.IsolationTimeout,
 		}
 		complete(session.GetNode(), assignment)
+		o.addNodeLists(target, assignment)
 		if assignment.Renewal != 0 {
 			session.CountSentRenewal()
 		}
@@ -176,6 +180,19 @@ func (o *Outbox) flushSession(session *liveness.Session, target *destination, co
 	}
 	target.queued, target.assignmentDue, target.renewal, target.probe = false, false, 0, false
 	target.fences = nil
+}
+
+// addNodeLists adds the lists of down and full nodes, unless target has been sent them.
+func (o *Outbox) addNodeLists(target *destination, assignment *wire.Assignment) {
+	switch lists := o.nodes.GetNodeLists(); {
+	case !o.State.Definition.HasVersion(model.NodeListsVersion):
+		assignment.DownNodes, assignment.FullNodes, assignment.LoneFullNodes = lists.DownNodes, lists.FullNodes, lists.LoneFullNodes
+	case target.sentListsID == lists.ID:
+		assignment.NodeListsID, assignment.OmitsNodeLists = lists.ID, true
+	default:
+		assignment.DownNodeBitmap, assignment.FullNodes, assignment.LoneFullNodes = lists.DownNodeBitmap, lists.FullNodes, lists.LoneFullNodes
+		assignment.NodeListsID, target.sentListsID = lists.ID, lists.ID
+	}
 }
 
 func (o *Outbox) ScheduleLiveNodes() {

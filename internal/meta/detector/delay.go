@@ -119,7 +119,7 @@ func (d *Detector) addHeartbeatGap(node model.NodeID, gap time.Duration) {
 	if len(*samples) == 0 || lateness > (*samples)[0] {
 		*samples = append((*samples)[:0], lateness)
 	}
-	if !d.IsImpaired(node) {
+	if d.nodes[node].lateness.addLateness(d.now, lateness); !d.IsImpaired(node) {
 		d.load.openPeriod(d.now).addNodePeak(latenessPeak{node, lateness})
 	}
 }

@@ -35,6 +35,7 @@ type nodeState struct {
 	silences                []wire.PeerDelay
 	unforwarded             []model.NodeID
 	delays                  delayHistory
+	lateness                latenessHistory
 	// wasFast is set for each signal that has been below its minDelay. isInSlowDomain holds for the last window.
 	wasFast        [signalCount]bool
 	isInSlowDomain bool

@@ -74,7 +74,11 @@ func (d *Detector) AddLeaderLateness(now, lateness time.Duration) {
 // whose processes run on time.
 func (d *Detector) GetGracePeriod(now, lease time.Duration) time.Duration {
 	recent := d.load.getRecentPeaks(now)
-	lateness := max(recent.leader, recent.second.lateness)
+	return computeGracePeriod(lease, max(recent.leader, recent.second.lateness))
+}
+
+// computeGracePeriod returns the grace period that tolerates latenessFactor times lateness.
+func computeGracePeriod(lease, lateness time.Duration) time.Duration {
 	return min(max(0, model.GetHeartbeatInterval(lease)+latenessFactor*lateness-lease), MaxGracePeriod)
 }
 

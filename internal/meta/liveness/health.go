@@ -74,6 +74,9 @@ func (t *Tracker) GetFailureCounts() FailureCounts { return t.failures }
 func (t *Tracker) updateHealth(session *Session, event healthEvent) {
 	previous := session.health
 	session.health = previous.applyEvent(event)
+	if previous.isLive() != session.health.isLive() || previous == healthPresumed {
+		t.nodeListsExpiry = 0
+	}
 	if event == eventExpired {
 		t.failures.Down++
 	}
@@ -101,13 +104,26 @@ func (t *Tracker) updateHealth(session *Session, event healthEvent) {
 
 // getGracePeriod returns how long after expiresAt the run still counts as alive: while its peers hear from it, only its
 // connection to the leader has stalled, and while it or other processes have been late, it may be again.
-func (t *Tracker) getGracePeriod(session *Session) time.Duration {
+// getLimits returns the result of findGraceLimits.
+func (t *Tracker) getGracePeriod(session *Session, getLimits func() map[model.NodeID]time.Duration) time.Duration {
 	if session.health == healthDisconnected {
 		return 0
 	}
 	lease := t.GetDefinition().Settings.Lease
 	peerGrace := min(session.peerHeardAt+lease-session.expiresAt, detector.MaxGracePeriod)
-	return max(peerGrace, t.detector.GetGracePeriod(t.Now(), lease), t.detector.GetOwnGracePeriod(t.Now(), lease, session.node))
+	latenessGrace := max(t.detector.GetGracePeriod(t.Now(), lease), t.detector.GetOwnGracePeriod(t.Now(), lease, session.node))
+	if latenessGrace > max(peerGrace, 0) {
+		if limit, isLimited := getLimits()[session.node]; isLimited {
+			latenessGrace = min(latenessGrace, limit)
+		}
+	}
+	return max(peerGrace, latenessGrace)
+}
+
+func (t *Tracker) findGraceLimits() map[model.NodeID]time.Duration {
+	return t.detector.FindGraceLimits(t.Now(), t.GetDefinition().Settings.Lease, func(node model.NodeID) detector.Machine {
+		return detector.Machine{Rack: t.GetRack(node), Host: t.State.GetNode(node).Host}
+	})
 }
 
 // MarkStopped records that session's run has given up its lease.

@@ -3,6 +3,7 @@ package liveness
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/meta/detector"
@@ -33,7 +34,8 @@ type Tracker struct {
 	expiredTimeouts []expiredTimeout
 	observer        Observer
 	fullNodes       fullNodeList
-	downNodes       downNodeList
+	nodeLists       *NodeLists
+	nodeListsExpiry time.Duration
 	sessions        []*Session
 	// connections holds each node's newest connection, whether or not its run is registered.
 	connections map[string]uint64
@@ -51,7 +53,7 @@ type Tracker struct {
 func NewTracker(view *leadership.View, proposals *proposal.Queue, observer Observer) *Tracker {
 	return &Tracker{
 		View: view, proposals: proposals, observer: observer, connections: map[string]uint64{}, messageTimes: map[string]time.Duration{},
-		tickedAt: view.StartedAt,
+		tickedAt: view.StartedAt, nodeLists: newNodeLists(view.Stamp),
 	}
 }
 
@@ -119,12 +121,13 @@ func (t *Tracker) ExpireSessions() {
 	stall := t.Now() - t.tickedAt
 	t.tickedAt = t.Now()
 	t.detector.AddLeaderLateness(t.Now(), stall-leadership.TickInterval)
+	getGraceLimits := sync.OnceValue(t.findGraceLimits)
 	for _, session := range t.sessions {
 		switch {
 		case !session.MayBeAlive():
 		case stall > stallThreshold:
 			session.expiresAt += stall // The node's heartbeats may be waiting in a queue.
-		case t.Now() < session.expiresAt || t.Now() < session.expiresAt+t.getGracePeriod(session):
+		case t.Now() < session.expiresAt || t.Now() < session.expiresAt+t.getGracePeriod(session, getGraceLimits):
 		case !t.hasLedDuringSilence(session):
 			t.renewals.isConfirmationDue = true
 		default:

@@ -37,8 +37,9 @@ type Executor struct {
 	evidenceAlarmUntil map[model.NodeID]time.Duration
 	verifications      map[model.PartitionID]verification
 	// removedNodes lists the nodes whose copies a partition's change in flight removes.
-	removedNodes map[model.PartitionID][]model.NodeID
-	handoffs     handoffState
+	removedNodes   map[model.PartitionID][]model.NodeID
+	handoffs       handoffState
+	deferredLimits limitBatch
 }
 
 func NewExecutor(

@@ -2,15 +2,35 @@ package reconfiguration
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/meta/planner"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
+// limitBatchInterval is the least time between two Raft entries with the decree limits that no write awaits.
+const limitBatchInterval = 100 * time.Millisecond
+
+// limitBatch lists the partitions with such a request, which are planned together at dueAt.
+type limitBatch struct {
+	partitions []model.PartitionID
+	dueAt      time.Duration
+}
+
+// TickLimits has the deferred requests for decree limits planned, if that is due.
+func (e *Executor) TickLimits() {
+	if batch := &e.deferredLimits; len(batch.partitions) > 0 && e.Now() >= batch.dueAt {
+		for _, partition := range batch.partitions {
+			e.partitions.MarkDirty(partition)
+		}
+		batch.partitions, batch.dueAt = batch.partitions[:0], e.Now()+limitBatchInterval
+	}
+}
+
 // handleLimitRequest keeps the newest of sender's requests for a decree limit. While only limits are in flight, it
-// proposes a further one at once, so that the writes of a burst do not wait for two commits.
-func (e *Executor) handleLimitRequest(record *model.Record, sender *model.Copy, request wire.ChangeRequest) {
+// proposes a further one at once unless isDeferrable, so that the writes of a burst do not wait for two commits.
+func (e *Executor) handleLimitRequest(record *model.Record, sender *model.Copy, request wire.ChangeRequest, isDeferrable bool) {
 	state := e.partitions.GetEntry(record.Partition)
 	request.Node, request.Since = sender.Node, sender.Since
 	switch known := state.FindRequest(wire.ChangeLimit, sender); {
@@ -21,7 +41,9 @@ func (e *Executor) handleLimitRequest(record *model.Record, sender *model.Copy, 
 	default:
 		return
 	}
-	if state.GetLimitCount() > 0 {
+	if isDeferrable {
+		e.deferredLimits.partitions = append(e.deferredLimits.partitions, record.Partition)
+	} else if state.GetLimitCount() > 0 {
 		e.proposeLimit(record.Partition)
 	} else {
 		e.partitions.MarkDirty(record.Partition)

@@ -8,8 +8,8 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// HandleChangeRequest keeps a request from a run that holds a role in the current record.
-func (e *Executor) HandleChangeRequest(session *liveness.Session, request wire.ChangeRequest) {
+// HandleChangeRequest keeps a request from a run that holds a role in the current record. isPeriodic describes its heartbeat.
+func (e *Executor) HandleChangeRequest(session *liveness.Session, request wire.ChangeRequest, isPeriodic bool) {
 	record, state := e.GetRecord(request.Partition), e.partitions.GetEntry(request.Partition)
 	sender := record.FindCopy(session.GetNode())
 	if sender == nil {
@@ -44,7 +44,7 @@ func (e *Executor) HandleChangeRequest(session *liveness.Session, request wire.C
 		}
 		return
 	case wire.ChangeLimit:
-		e.handleLimitRequest(record, sender, request)
+		e.handleLimitRequest(record, sender, request, isPeriodic)
 		return
 	case wire.ChangeNoRole:
 		request.Node, request.Since = session.GetNode(), sender.Since

@@ -67,6 +67,12 @@ func (t *limitTracker) computeLead(demand model.Decree) model.Decree {
 	return max(t.getMinLead(), min(demand-t.samples[1], 2*(demand-t.samples[limitSampleCount/2])))
 }
 
+// isUrgent reports whether limit leaves less than a quarter of the lead of needed, or less than twice the decrees of the current
+// measurement, which has lasted at most minRateDuration unless it has only a few.
+func (t *limitTracker) isUrgent(demand, limit, needed model.Decree) bool {
+	return demand+max((needed-demand)/4, 2*(demand-min(demand, t.rateStart))) > limit
+}
+
 func (r *Replica) getUsageWindow() time.Duration { return 2 * r.env.IsolationTimeout }
 
 // getNextDecree returns the decree of the next entry. It is above every approved loss.
@@ -99,12 +105,14 @@ func (r *Replica) getNeededLimit(limit model.Decree) (needed model.Decree, isToo
 	return demand + lead, demand+lead/2 > limit
 }
 
-// maybeRequestLimit asks for a higher limit, unless an earlier request suffices. It does not wait for the answer to
-// that one, so no write waits for more than one metadata commit. Heartbeats repeat the request.
+// maybeRequestLimit asks for a higher limit at once if writes may soon wait for it, unless an earlier such request suffices. It does
+// not wait for the answer to that one, so no write waits for more than one metadata commit. Any other request is left to the next
+// periodic heartbeat, so that it shares a Raft entry with those of other partitions.
 func (r *Replica) maybeRequestLimit() {
 	tracker := &r.primary.limit
 	tracker.measureRate(r.env.Now(), r.getUsageWindow(), r.getNextDecree()-1)
-	if needed, isTooLow := r.getNeededLimit(max(r.getDecreeLimit(), tracker.requested)); isTooLow {
+	limit := max(r.getDecreeLimit(), tracker.requested)
+	if needed, isTooLow := r.getNeededLimit(limit); isTooLow && tracker.isUrgent(r.getDemand(), limit, needed) {
 		tracker.requested = needed
 		r.env.ScheduleChanges(r)
 	}
@@ -124,8 +132,7 @@ func (r *Replica) tickLimit(now time.Duration) {
 	isTooHigh := r.getDecreeLimit() > demand+max(tracker.getMinLead(), demand-tracker.samples[0])
 	if isTooHigh && now-tracker.startedAt >= window {
 		tracker.lowered, tracker.loweredAt = demand+tracker.computeLead(demand), r.record.Revision
-		tracker.requested = tracker.lowered
-		r.env.ScheduleChanges(r)
+		tracker.requested = tracker.lowered // The next periodic heartbeat has the request.
 	}
 }
 

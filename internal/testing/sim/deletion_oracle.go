@@ -47,7 +47,7 @@ func (s *schedule) isExcused(run *nodeRun, message wire.Message) bool {
 		return true
 	}
 	assignment, isAssignment := message.(*wire.Assignment)
-	return isAssignment && slices.Contains(assignment.DownNodes, machine.ID)
+	return isAssignment && slices.Contains(assignment.ListDownNodes(), machine.ID)
 }
 
 // canSupplyBlock reports whether the copy of record on node suffices to repair or salvage block. It is false for a gap.
