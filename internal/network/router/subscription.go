@@ -192,7 +192,9 @@ func (s *subscription) runStream(ctx context.Context, member config.Meta, leader
 	stream.ctx, stream.cancel = context.WithCancel(ctx)
 	defer s.endStream(stream)
 	request, endpoint := &wire.RoutingRequest{LeaderOnly: leaderOnly}, *s.router.endpoint
-	endpoint.OnDial = func(_ string, software model.Software) { request.AcceptsPacked = software.Max >= model.PackedRoutesVersion }
+	endpoint.OnDial = func(_ string, software model.Software) {
+		request.AcceptsPacked = software.Max >= model.PackedRoutesVersion
+	}
 	socket, err := endpoint.Dial(stream.ctx, member.Name, member.Address, transport.ChannelRouting)
 	if err != nil {
 		s.router.mutex.Lock()
