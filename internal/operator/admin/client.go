@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -194,8 +195,12 @@ func callMembers[Response any](ctx context.Context, c *Client, path string, requ
 		body   []byte
 		err    error
 	}
+	searchOnce := sync.OnceFunc(func() { c.directory.Search(callContext) })
 	go func() {
-		for delay := searchDelay; sleep.ForDuration(callContext, delay) == nil; delay = discovery.SearchInterval {
+		if sleep.ForDuration(callContext, searchDelay) == nil {
+			searchOnce()
+		}
+		for sleep.ForDuration(callContext, discovery.SearchInterval) == nil {
 			c.directory.Search(callContext)
 		}
 	}()
@@ -211,7 +216,12 @@ func callMembers[Response any](ctx context.Context, c *Client, path string, requ
 	// unlisted has the leaders that followers have named at an address which the directory lacks, as while the leader is moved.
 	var asked, unlisted []config.Meta
 	var failures []string
-	for len(asked) == 0 || len(failures) < len(asked) {
+	// Addresses at which other processes listen fail at once, before the first search.
+	findsOtherMember := func() bool {
+		searchOnce()
+		return slices.ContainsFunc(c.directory.ListEndpoints(), func(member config.Meta) bool { return !slices.Contains(asked, member) })
+	}
+	for len(asked) == 0 || len(failures) < len(asked) || findsOtherMember() {
 		_, changed := c.directory.GetList()
 		for _, member := range slices.Concat(c.directory.ListEndpoints(), unlisted) {
 			if slices.Contains(asked, member) {

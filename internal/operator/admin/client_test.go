@@ -207,3 +207,20 @@ func testWaitForStatusReportsTheLastAnswer(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 	require.ErrorContains(t, err, "3 healthy, 0 degraded, 0 read-only, 1 dead")
 }
+
+func TestMembersAreSoughtThroughTheNodesIfOtherProcessesHaveTheirAddresses(t *testing.T) {
+	sockettest.Run(t, func(t *testing.T) {
+		client := newTestClient(t, func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(http.StatusMisdirectedRequest)
+			_ = json.NewEncoder(writer).Encode(api.Error{Message: "another cluster"})
+		})
+		_, err := client.GetStatus(t.Context())
+		require.ErrorContains(t, err, "another cluster")
+
+		moved := config.Meta{Name: "m1", AdminAddress: startServer(t, newScriptedMember(api.Status{Leader: "m1"}))}
+		client.cluster.Nodes = []config.Node{{Address: startServer(t, newScriptedMember(model.MemberList{Index: 2, Members: []config.Meta{moved}}))}}
+		status, err := client.GetStatus(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, "m1", status.Leader)
+	})
+}
