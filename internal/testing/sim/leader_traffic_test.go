@@ -6,11 +6,13 @@ import (
 	"maps"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
@@ -28,6 +30,13 @@ const (
 	frameOverhead = 8
 )
 
+// getThreadTime returns the CPU time of the calling thread, to which newTrafficCluster locks the test.
+func getThreadTime() time.Duration {
+	var value unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &value) // The clock exists.
+	return time.Duration(value.Nano())
+}
+
 type trafficCount struct{ messageCount, byteCount int }
 
 // trafficCounts is what the metadata leader has handled during one phase.
@@ -38,7 +47,7 @@ type trafficCounts struct {
 	routes, entries trafficCount
 	// nodeListCount counts the assignments that list down nodes.
 	recordCount, changeRequestCount, nodeListCount int
-	// loopTime is the real time in the leader's events, on one thread, without the encoding of the sent messages.
+	// loopTime is the CPU time of the leader's events, on one thread, without the encoding of the sent messages.
 	loopTime time.Duration
 }
 
@@ -62,7 +71,7 @@ type trafficCluster struct {
 	*Cluster
 	t      *testing.T
 	counts *trafficCounts
-	// chargesLoopTime makes the leader's real time pass in the simulation too, so a run is not reproducible. While isLeaderBusy,
+	// chargesLoopTime makes the leader's CPU time pass in the simulation too, so a run is not reproducible. While isLeaderBusy,
 	// its events wait in backlog.
 	chargesLoopTime, isLeaderBusy bool
 	backlog                       []func()
@@ -78,6 +87,7 @@ func newTrafficCluster(t *testing.T, nodeCount, partitionCount int, changes ...f
 			}
 		},
 	})}
+	runtime.LockOSThread()
 	t.Cleanup(c.Close)
 	c.HasSteadyLatency, c.Filter = true, c.countMessage
 	c.meta.onPublish = func(message wire.Message) { c.counts.routes.addMessage(message) }
@@ -94,7 +104,7 @@ func (c *trafficCluster) runLeaderEvent(event func()) {
 }
 
 func (c *trafficCluster) runLeaderBatch() {
-	batch, startedAt, previousLoopTime := c.backlog, time.Now(), c.counts.loopTime
+	batch, startedAt, previousLoopTime := c.backlog, getThreadTime(), c.counts.loopTime
 	if c.backlog, c.isLeaderBusy = nil, false; len(batch) == 0 {
 		return
 	}
@@ -102,7 +112,7 @@ func (c *trafficCluster) runLeaderBatch() {
 		event()
 	}
 	c.meta.leader.flush()
-	if c.counts.loopTime += time.Since(startedAt); c.chargesLoopTime {
+	if c.counts.loopTime += getThreadTime() - startedAt; c.chargesLoopTime {
 		c.isLeaderBusy = true
 		c.After(max(0, c.counts.loopTime-previousLoopTime), c.runLeaderBatch)
 	}
@@ -115,7 +125,7 @@ func (c *trafficCluster) countMessage(from, to Address, message wire.Message) Fa
 	} else if to != Meta {
 		return Deliver
 	}
-	startedAt := time.Now()
+	startedAt := getThreadTime()
 	name := reflect.TypeOf(message).Elem().Name()
 	count := counts[name]
 	count.addMessage(message)
@@ -128,9 +138,9 @@ func (c *trafficCluster) countMessage(from, to Address, message wire.Message) Fa
 		c.counts.changeRequestCount += len(message.Changes)
 	}
 	if from == Meta { // The network has just made the same copy.
-		copiedAt := time.Now()
+		copiedAt := getThreadTime()
 		copyMessage(message)
-		c.counts.loopTime -= time.Since(startedAt) + time.Since(copiedAt)
+		c.counts.loopTime -= 2*getThreadTime() - startedAt - copiedAt
 	}
 	return Deliver
 }
