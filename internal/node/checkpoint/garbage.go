@@ -128,8 +128,9 @@ func (s *Scheduler) Tick(now time.Duration) {
 	for index := range manifest.Files {
 		recordCount += manifest.Files[index].RecordCount
 	}
-	// A delete takes little memory, whatever the size of its value.
-	if recordCount > 0 && s.estimateDeleteCount(s.replica.GetCommittedDecree()) > recordCount/unflushedDeleteDivisor {
+	// A delete takes little memory, whatever the size of its value. The last ones that answer a refusal may follow its end.
+	deleteCount := s.estimateDeleteCount(s.replica.GetCommittedDecree())
+	if recordCount > 0 && deleteCount > recordCount/unflushedDeleteDivisor || deleteCount > 0 && now < merges.nearlyFullUntil {
 		s.RequestFlush()
 	}
 	// The estimate of a single run counts the elements of a header that only the log has. Each merge would keep them.
