@@ -22,7 +22,7 @@ const (
 
 // layers lists the packages from the bottom up. A package imports only from earlier layers. Test files are exempt.
 var layers = [][]string{
-	{"model", "storage/vfs", "platform/sleep", "platform/memory", "network/resolver", "platform/bufferpool", "platform/poller", "platform/clock"},
+	{"model", "storage/vfs", "platform/sleep", "platform/zstandard", "platform/memory", "network/resolver", "platform/bufferpool", "platform/poller", "platform/clock"},
 	{"wire", "kv/transaction"},
 	{"network/routepack", "kv/command", "model/config", "meta/confirmation", "node/holder", "meta/detector", "meta/recovery", "meta/placement", "storage/wal", "storage/table", "storage/quarantine", "meta/consensus"},
 	{"storage/archive", "api"},

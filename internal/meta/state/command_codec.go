@@ -2,11 +2,11 @@ package state
 
 import (
 	"fmt"
-	"sync"
 
 	"github.com/klauspost/compress/s2"
-	"github.com/klauspost/compress/zstd"
 	"github.com/tinylib/msgp/msgp"
+
+	"github.com/pinecrest-freight/salvor/internal/platform/zstandard"
 )
 
 const (
@@ -17,19 +17,7 @@ const (
 	zstandardFormatVersion = 4
 	// A command of less than minCompressedSize bytes takes one sector of the Raft log either way.
 	minCompressedSize = 4000
-	maxCompressedSize = 64 << 20
-)
-
-var (
-	getCompressor = sync.OnceValue(func() *zstd.Encoder {
-		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), // The options are valid.
-			zstd.WithEncoderConcurrency(2), zstd.WithWindowSize(1<<20))
-		return compressor
-	})
-	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
-		decompressor, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxCompressedSize)) // The option is valid.
-		return decompressor
-	})
+	maxCompressedSize = zstandard.MaxSize
 )
 
 // Encode returns the Raft entry of the command, in a format that every cluster version permits.
@@ -39,7 +27,7 @@ func (c *Command) Encode() []byte {
 
 // EncodeWithZstandard is Encode for model.ZstandardCommandVersion. The leader sends each entry to up to 24 holders.
 func (c *Command) EncodeWithZstandard() []byte {
-	return c.encodeWith(func(data []byte) []byte { return getCompressor().EncodeAll(data, []byte{zstandardFormatVersion}) })
+	return c.encodeWith(func(data []byte) []byte { return zstandard.AppendCompressed([]byte{zstandardFormatVersion}, data) })
 }
 
 func (c *Command) encodeWith(compress func([]byte) []byte) []byte {
@@ -57,7 +45,7 @@ func decodeCommand(data []byte, value msgp.Unmarshaler) (err error) {
 	switch {
 	case len(data) == 0:
 	case data[0] == zstandardFormatVersion:
-		data, err = getDecompressor().DecodeAll(data[1:], nil)
+		data, err = zstandard.Decompress(data[1:])
 	case data[0] == compressedFormatVersion:
 		if size, _ := s2.DecodedLen(data[1:]); size > maxCompressedSize { // s2.Decode repeats the error.
 			return fmt.Errorf("compressed command has %d bytes, limit is %d", size, maxCompressedSize)

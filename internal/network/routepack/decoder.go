@@ -5,18 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
-
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/platform/zstandard"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
-
-var getDecompressor = sync.OnceValue(func() *zstd.Decoder {
-	decompressor, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(wire.MaxMessageSize), zstd.WithDecoderConcurrency(1)) // The options are valid.
-	return decompressor
-})
 
 // Decoder is the table of one connection's receiver.
 type Decoder struct {
@@ -60,7 +53,7 @@ func splitColumns(data []byte) (columns [columnCount][]byte, err error) {
 		}
 		end := headerSize + int(header/2)
 		if columns[index], data = data[headerSize:end], data[end:]; header%2 == 1 {
-			if columns[index], err = getDecompressor().DecodeAll(columns[index], nil); err != nil {
+			if columns[index], err = zstandard.Decompress(columns[index]); err != nil {
 				return columns, fmt.Errorf("column %d: %w", index, err)
 			}
 		}

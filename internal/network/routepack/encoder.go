@@ -4,22 +4,14 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-	"sync"
-
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/platform/zstandard"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // A column of less than minCompressedSize bytes would not recover the header of a frame.
 const minCompressedSize = 64
-
-var getCompressor = sync.OnceValue(func() *zstd.Encoder {
-	compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1), // The options are valid.
-		zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20))
-	return compressor
-})
 
 // Encoder is the sender's table, which all its receivers share. The zero value is ready for use.
 type Encoder struct{ entries []entry }
@@ -108,7 +100,7 @@ func (w *writer) newReply(flag byte, unpacked *wire.RoutingReply) *wire.RoutingR
 	for _, column := range w.columns {
 		header := 2 * len(column)
 		if len(column) >= minCompressedSize {
-			column = getCompressor().EncodeAll(column, nil)
+			column = zstandard.AppendCompressed(nil, column)
 			header = 2*len(column) + 1
 		}
 		data = append(binary.AppendUvarint(data, uint64(header)), column...)
