@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/pinecrest-freight/salvor/bench/internal/emulated"
@@ -34,7 +35,7 @@ type bareLimits struct {
 	DuplexRate, SendRate float64
 }
 
-// measureBareLimits also creates the scratch file, and starts the receiver of the peers' measurements.
+// measureBareLimits also starts the receiver of the peers' measurements.
 func (a *agent) measureBareLimits(ctx context.Context) {
 	listenHost := "0.0.0.0"
 	if a.plan.IsLocal {
@@ -43,11 +44,12 @@ func (a *agent) measureBareLimits(ctx context.Context) {
 	go serveBareConnections(must.Get(net.Listen("tcp", net.JoinHostPort(listenHost, strconv.Itoa(a.Port+barePortOffset)))))
 	var limits bareLimits
 	step := a.plan.Schedule.ServerStart / 11
-	a.measureDisk(&limits)
-	a.sleepUntil(ctx, 4*step)
+	a.sleepUntil(ctx, 0)
+	a.measureDisk(&limits, step)
+	a.sleepUntil(ctx, 3.5*step)
 	connection, message := dialBare(a.listNextNodes(1)[0], modeEcho), make([]byte, 300)
 	defer connection.Close()
-	roundTrips := measureDurations(500, func() {
+	roundTrips := a.measureDurations(5*step, func() {
 		must.Get(connection.Write(message))
 		must.Get(io.ReadFull(connection, message))
 	})
@@ -58,35 +60,44 @@ func (a *agent) measureBareLimits(ctx context.Context) {
 	a.addRecord(record{Bare: &limits})
 }
 
-func measureDurations(count int, operation func()) (seconds []float64) {
-	for range count {
-		start := time.Now()
+// measureDurations repeats operation at least once, and until end in the schedule. A slow machine is then on time for the next step.
+func (a *agent) measureDurations(end float64, operation func()) (seconds []float64) {
+	for start := time.Now(); len(seconds) == 0 || start.Before(a.getTime(end)); start = time.Now() {
 		operation()
 		seconds = append(seconds, time.Since(start).Seconds())
 	}
 	return seconds
 }
 
-// measureDisk has one direct request in flight.
-func (a *agent) measureDisk(limits *bareLimits) {
-	must.Succeed(os.WriteFile(a.getScratchPath(), nil, 0o600))
-	file, piece, size := emulated.OpenKernelFile(a.getScratchPath()), vfs.NewAlignedBuffer(pieceSize), int64(scratchSize)
+// createScratchFile allocates the file by writing it, so that later writes change no metadata.
+func createScratchFile(path string, size int64) {
+	if info, err := os.Stat(path); err == nil && info.Size() == size {
+		return
+	}
+	file := must.Get(os.Create(path))
 	defer file.Close()
-	if a.plan.IsLocal {
-		size = localScratchSize
-	}
-	must.Get(rand.Read(piece))
-	start := time.Now()
-	for offset := int64(0); offset < size; offset += pieceSize {
-		must.Succeed(file.WriteDirectAt(piece, offset))
-	}
+	must.Get(io.CopyN(file, rand.Reader, size))
 	must.Succeed(file.Sync())
-	limits.DiskWriteRate, start = float64(size)/time.Since(start).Seconds(), time.Now()
-	for offset := int64(0); offset < size; offset += pieceSize {
-		must.Get(file.ReadDirectAt(piece, offset))
+	must.Succeed(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+}
+
+// measureDisk has one direct request in flight, and takes the first three steps of the schedule.
+func (a *agent) measureDisk(limits *bareLimits, step float64) {
+	file, piece := emulated.OpenKernelFile(a.scratchPath), vfs.NewAlignedBuffer(pieceSize)
+	defer file.Close()
+	size, offset := must.Get(file.Size()), int64(0)
+	measureRate := func(end float64, transfer func(offset int64)) float64 {
+		start := time.Now()
+		pieceCount := len(a.measureDurations(end, func() {
+			transfer(offset)
+			offset = (offset + pieceSize) % size
+		}))
+		must.Succeed(file.Sync())
+		return float64(pieceCount*pieceSize) / time.Since(start).Seconds()
 	}
-	limits.DiskReadRate = float64(size) / time.Since(start).Seconds()
-	limits.Sync = getQuantile(measureDurations(200, func() {
+	limits.DiskReadRate = measureRate(step, func(offset int64) { must.Get(file.ReadDirectAt(piece, offset)) })
+	limits.DiskWriteRate = measureRate(2*step, func(offset int64) { must.Succeed(file.WriteDirectAt(piece, offset)) })
+	limits.Sync = getQuantile(a.measureDurations(3*step, func() {
 		must.Succeed(file.WriteDirectAt(piece[:vfs.SectorSize], 0))
 		must.Succeed(file.Sync())
 	}), 0.5)

@@ -22,8 +22,9 @@ type agent struct {
 	index     int
 	startTime time.Time
 	// directory holds the machine's data, and is emptied at the start of each run.
-	directory, templateDirectory, outputDirectory string
-	recorder                                      *recorder
+	directory                                       string
+	templateDirectory, scratchPath, outputDirectory string
+	recorder                                        *recorder
 	// serverPID is 0 while no server runs.
 	serverPID atomic.Int64
 }
@@ -39,8 +40,21 @@ func (p *plan) getTemplateDirectory(workDirectory string) string {
 	return filepath.Join(workDirectory, fmt.Sprint("template-", p.PartitionSize))
 }
 
+func getScratchPath(workDirectory string, index int) string {
+	return filepath.Join(workDirectory, fmt.Sprint("scratch-", index))
+}
+
 func (p *plan) prepareMachine(index int, workDirectory string) {
-	if p.getMachine(index).isNode() && p.PartitionSize > 0 {
+	if !p.getMachine(index).isNode() {
+		return
+	}
+	must.Succeed(os.MkdirAll(workDirectory, 0o700))
+	if p.IsLocal {
+		createScratchFile(getScratchPath(workDirectory, index), localScratchSize)
+	} else {
+		createScratchFile(getScratchPath(workDirectory, index), scratchSize)
+	}
+	if p.PartitionSize > 0 {
 		emulated.GenerateTemplate(p.getTemplateDirectory(workDirectory), p.PartitionSize)
 	}
 }
@@ -48,7 +62,7 @@ func (p *plan) prepareMachine(index int, workDirectory string) {
 func runMachine(ctx context.Context, plan *plan, index int, workDirectory, outputDirectory string, startTime time.Time) {
 	a := &agent{
 		machine: plan.getMachine(index), plan: plan, index: index, startTime: startTime,
-		templateDirectory: plan.getTemplateDirectory(workDirectory), outputDirectory: outputDirectory,
+		templateDirectory: plan.getTemplateDirectory(workDirectory), scratchPath: getScratchPath(workDirectory, index), outputDirectory: outputDirectory,
 	}
 	log.SetPrefix(a.Name + " ")
 	a.directory = filepath.Join(workDirectory, a.Name)

@@ -1,7 +1,7 @@
 // Command fleet runs the main job on separate machines or on one, and prints where the time goes.
 //
 //	fleet plan [FLAG...] PLAN                  writes a cluster file, credentials and a schedule to the new directory PLAN
-//	fleet prepare PLAN INDEX WORK              generates the tables of machine INDEX in the directory WORK, unless they exist
+//	fleet prepare PLAN INDEX WORK              generates the files of machine INDEX in the directory WORK, unless they exist
 //	fleet run PLAN INDEX WORK OUTPUT START     follows the schedule from START, in Unix seconds, and records into the directory OUTPUT
 //	fleet report PLAN DIRECTORY...             prints the tables from all records under these directories, also during a run
 //	fleet local [FLAG...] DIRECTORY            does all of that on this machine, with the flags of plan
@@ -93,7 +93,9 @@ func runLocally(ctx context.Context, plan *plan) {
 		log.Fatal("local takes no -hosts")
 	}
 	workDirectory, outputDirectory := filepath.Join(plan.directory, "work"), filepath.Join(plan.directory, "output")
-	plan.prepareMachine(0, workDirectory)
+	for index := range plan.Machines {
+		plan.prepareMachine(index, workDirectory)
+	}
 	start := strconv.FormatInt(time.Now().Unix()+2, 10)
 	machines, ctx := errgroup.WithContext(ctx)
 	for index := range plan.Machines {

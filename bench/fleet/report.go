@@ -224,7 +224,7 @@ func (r report) printTimeline() {
 	r.printHeader("Seconds from the fault", "Healthy; degraded; read-only; dead", "Received MB/s of the median node", "Highest sent", "Estimate of status, s", "Write p50", "p99", "Errors", "Conditions")
 	schedule := r.Schedule
 	step := schedule.LoadInterval * math.Ceil(max(r.endSeconds-schedule.Fault, 1)/timelineRowCount/schedule.LoadInterval)
-	for start := schedule.Fault - step; start < r.endSeconds; start += step {
+	for start := schedule.Fault - step; start+schedule.LoadInterval <= r.endSeconds; start += step {
 		end := min(start+step, r.endSeconds)
 		var receivedRates, sentRates []float64
 		for _, name := range r.listNames(roleSurviving, roleReturning) {

@@ -33,8 +33,6 @@ type server struct {
 
 func (a *agent) getDataDirectory() string { return filepath.Join(a.directory, "data") }
 
-func (a *agent) getScratchPath() string { return filepath.Join(a.directory, "scratch") }
-
 func (a *agent) runServer(ctx context.Context) {
 	s, schedule := &server{agent: a, sharedMemoryDirectory: must.Get(os.MkdirTemp("/dev/shm", "fleet-"))}, a.plan.Schedule
 	defer os.RemoveAll(s.sharedMemoryDirectory)
@@ -67,7 +65,7 @@ func (a *agent) runServer(ctx context.Context) {
 func (s *server) startProcess() {
 	arguments := []string{"salvor", "-profile-port", strconv.Itoa(s.Port + profilePortOffset)}
 	if s.isNode() && s.plan.DiskSize > 0 {
-		arguments = append(arguments, "-template", s.templateDirectory, "-scratch", s.getScratchPath(), "-disk-size", strconv.FormatInt(s.plan.DiskSize, 10))
+		arguments = append(arguments, "-template", s.templateDirectory, "-scratch", s.scratchPath, "-disk-size", strconv.FormatInt(s.plan.DiskSize, 10))
 	}
 	if s.isNode() {
 		arguments = append(arguments, "node", "--shared-memory-dir", s.sharedMemoryDirectory)
