@@ -50,7 +50,7 @@ leader=$("$salvor" status --json | jq -r .leader)
 leader_address=$(grep -A3 "name: $leader\b" "$SALVOR_CLUSTER" | grep -oP '(?<!admin_)address: \K[^ ,}]+' | head -1)
 "$salvor" load --no-history --read-share 0 --delete-share 0 --skew 0 --keys 10000000 --rate "$rate" --clients "$client_count" --duration 0 &>/dev/null &
 direct_pids+=($!)
-sleep 20
+sleep 28
 measure_leader steady sleep 10
 measure_leader failure freeze_racks
 run_local power-cut $racks
