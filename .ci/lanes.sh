@@ -10,7 +10,7 @@ readonly stages=(
 	'promises:12 upgrade:16 overload:4'
 )
 
-readonly last_release=3dd9de4
+readonly last_release=e2314da2
 # Packages that have no goroutines or only drive other processes, in which the race detector can find nothing.
 readonly sequential_packages='/(spec|test/(clients|kernel|mutation|upgrade)|model|config|wire|node|replica|state|planner|report|placement|recovery|damage|incident|sim)$'
 # Packages whose tests wait in real time, for other processes or for servers in their own process.

@@ -128,15 +128,27 @@ func (c *cluster) writeKeys(values replies) {
 	})
 }
 
-// requireReplies waits until every key has its expected reply. Until then a key may answer an error, but no other value.
+// requireReplies waits until every key has its expected reply to GET.
 func (c *cluster) requireReplies(expected replies) {
 	c.t.Helper()
-	c.waitUntil("every key has its expected reply", func() (difference string) {
-		for key, reply := range c.readKeys(expected) {
+	c.waitForReplies(expected, c.readKeys)
+}
+
+// requireCommandReplies waits until every command in expected has its reply.
+func (c *cluster) requireCommandReplies(expected replies) {
+	c.t.Helper()
+	c.waitForReplies(expected, func(commands replies) replies { return c.executePipeline(commands, splitCommand) })
+}
+
+// waitForReplies repeats read until it returns expected. Until then a reply may be an error, but no other value.
+func (c *cluster) waitForReplies(expected replies, read func(replies) replies) {
+	c.t.Helper()
+	c.waitUntil("every reply is the expected one", func() (difference string) {
+		for key, reply := range read(expected) {
 			if !isError(reply) {
-				require.Equal(c.t, expected[key], reply, "reply to GET %s, of partition %d", key, getPartition(key))
+				require.Equal(c.t, expected[key], reply, "reply for %s, of partition %d", key, getPartition(key))
 			} else if reply != expected[key] {
-				difference = fmt.Sprintf("GET %s, of partition %d, answers %s, expected %s", key, getPartition(key), reply, expected[key])
+				difference = fmt.Sprintf("%s, of partition %d, answers %s, expected %s", key, getPartition(key), reply, expected[key])
 			}
 		}
 		return difference

@@ -17,7 +17,9 @@ type expectation struct {
 	Replies replies
 	// RepliesAfterApproval has the keys that change when the remaining loss reports are approved.
 	RepliesAfterApproval replies
-	DeadCount            int
+	// CommandReplies maps a RESP command, with spaces between its words, to its reply.
+	CommandReplies replies
+	DeadCount      int
 	// Outputs maps a command line to JSON that its output contains for ever, and OutputsBeforeApproval until the approvals.
 	Outputs, OutputsBeforeApproval map[string]any
 }

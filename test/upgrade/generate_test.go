@@ -51,6 +51,9 @@ func generateArchive(t *testing.T, binary string, golden goldenDirectory) []byte
 		&cluster{t: t, binary: binary, directory: t.TempDir()},
 		expectation{Replies: replies{}, Outputs: map[string]any{}, OutputsBeforeApproval: map[string]any{}},
 	}
+	if *generatedCommit == lastRelease && !golden.hasSlotHash {
+		golden.flags += " --key-hash crc32"
+	}
 	g.requireSuccess(nil, "local up --racks 3 --partitions %d --set isolation_timeout=5s %s", partitionCount, golden.flags)
 	localtest.PrintLogsOnFailure(t, g.directory)
 	defer g.runCommand(nil, "local down")

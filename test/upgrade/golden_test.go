@@ -29,6 +29,8 @@ type goldenDirectory struct {
 	requiredFiles []string
 	// isLocalCluster keeps the files of "salvor local", which then starts the copy.
 	isLocalCluster bool
+	// hasSlotHash selects the default key hash of cluster version 5. getPartition then does not apply.
+	hasSlotHash bool
 }
 
 func (g goldenDirectory) getArchivePath(commit string) string {
@@ -64,9 +66,11 @@ func listGoldenDirectories(commit string) []goldenDirectory {
 	case firstRelease, secondRelease:
 		return goldenDirectories
 	case thirdRelease:
-		return append(slices.Clip(goldenDirectories), archivedDirectory)
+		return append(slices.Clip(goldenDirectories), archivedDirectory, unfinishedRebuildDirectory)
+	case fourthRelease:
+		return slices.Concat(goldenDirectories, []goldenDirectory{archivedDirectory}, version4Directories)
 	default:
-		return slices.Concat(listGoldenDirectories(thirdRelease), version4Directories)
+		return append(listGoldenDirectories(fourthRelease), collectionsDirectory)
 	}
 }
 
@@ -237,6 +241,19 @@ func generatePendingSalvage(g *generator) {
 		return describeUnless(len(diagnosed) == 1 && slices.Contains(diagnosed[0].WaitingFor, "n2"), diagnosed)
 	})
 	g.recordOutputs()
+}
+
+var unfinishedRebuildDirectory = goldenDirectory{name: "unfinished_rebuild", flags: "--nodes 3", generate: generateUnfinishedRebuild}
+
+// generateUnfinishedRebuild rebuilds the metadata of cluster version 3 without n2, whose copy each partition then awaits.
+func generateUnfinishedRebuild(g *generator) {
+	generateTables(g)
+	g.requireSuccess(nil, "local down")
+	g.requireSuccess(nil, "local wipe m0 m1 m2")
+	g.requireSuccess(nil, "local start m0 m1 m2 n0 n1")
+	g.waitForSuccess("meta rebuild --gone n2")
+	g.requireReplies(g.Replies.replaceAll(unavailableReply))
+	clear(g.Outputs) // The rebuild has lost the histories.
 }
 
 // createStaleCopy leaves only n0 up, after n1 and n2 have acknowledged lostValues without it. g.Replies omits them.

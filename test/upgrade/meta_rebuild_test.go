@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"testing"
@@ -26,32 +27,70 @@ func TestForcedRebuildKeepsTheDataOfEachRelease(t *testing.T) {
 				c.requireSuccess(nil, "%s", formatApproval(partition))
 			}
 			c.requireReplies(c.readExpectation().Replies)
-			c.requireOutputs(map[string]any{"status": map[string]any{"cluster_version": 4.0}})
+			c.requireOutputs(map[string]any{"status": map[string]any{"cluster_version": lastVersion}})
 		})
 	}
 }
 
-func TestRebuildOfTheLastReleaseIsProven(t *testing.T) {
-	t.Parallel()
-	c := startWithoutMetadata(t, buildBinary(t, "../.."), lastRelease)
-	c.waitForSuccess("meta rebuild")
-	c.requireReplies(c.readExpectation().Replies)
-	c.waitForHealthyCount(partitionCount)
+func TestRebuildOfEachReleaseWithARosterIsProven(t *testing.T) {
+	binary := buildBinary(t, "../..")
+	for _, commit := range []string{fourthRelease, lastRelease} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			c := startWithoutMetadata(t, binary, commit)
+			c.waitForSuccess("meta rebuild")
+			c.requireReplies(c.readExpectation().Replies)
+			c.waitForHealthyCount(partitionCount)
+			c.requireOutputs(map[string]any{"status": map[string]any{"cluster_version": lastVersion}})
+		})
+	}
 }
 
-// startWithoutMetadata starts binary on a golden directory of commit, without the data of its members.
-func startWithoutMetadata(t *testing.T, binary, commit string) *cluster {
+// The first start of the new binary migrates the metadata, and nodes hold it from then on.
+func TestRebuildAfterTheMigrationIsProven(t *testing.T) {
+	binary := buildBinary(t, "../..")
+	for _, commit := range []string{firstRelease, secondRelease, thirdRelease} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			c := extractStoppedCluster(t, binary, commit)
+			c.startProcesses(createSharedMemoryDirectory(t))
+			c.waitForHealthyCount(partitionCount)
+			c.requireSuccess(nil, "meta add m0")
+			expected := c.readExpectation().Replies
+			written := generateValues(keyPrefix, keyCount, 7, "migrated")
+			c.writeKeys(written)
+			maps.Copy(expected, written)
+
+			c.killProcesses()
+			c.restartWithoutMetadata()
+			c.waitForSuccess("meta rebuild")
+			c.requireReplies(expected)
+		})
+	}
+}
+
+func extractStoppedCluster(t *testing.T, binary, commit string) *cluster {
 	archive, err := os.ReadFile(goldenDirectory{name: "stopped"}.getArchivePath(commit))
 	require.NoError(t, err)
 	c := &cluster{t: t, binary: binary, directory: extractArchive(t, archive)}
 	c.assignFreePorts()
-	for _, name := range c.listProcesses() {
-		if !isNode(name) {
-			require.NoError(t, os.RemoveAll(filepath.Join(c.directory, name, "data")))
-		}
-	}
 	localtest.PrintLogsOnFailure(t, c.directory)
 	t.Cleanup(c.killProcesses)
-	c.startProcesses(createSharedMemoryDirectory(t))
 	return c
+}
+
+// startWithoutMetadata starts binary on a golden directory of commit, without the data of its members.
+func startWithoutMetadata(t *testing.T, binary, commit string) *cluster {
+	c := extractStoppedCluster(t, binary, commit)
+	c.restartWithoutMetadata()
+	return c
+}
+
+func (c *cluster) restartWithoutMetadata() {
+	for _, name := range c.listProcesses() {
+		if !isNode(name) {
+			require.NoError(c.t, os.RemoveAll(filepath.Join(c.directory, name, "data")))
+		}
+	}
+	c.startProcesses(createSharedMemoryDirectory(c.t))
 }

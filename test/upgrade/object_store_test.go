@@ -22,49 +22,54 @@ func (c *cluster) getObjectStoreURL() string {
 	return "file://" + filepath.Join(c.directory, objectStoreDirectory)
 }
 
-// generateArchived archives tables and later entries. It then clears the setting, since a copy has another path.
-func generateArchived(g *generator) {
+// generateArchived archives tables and later entries.
+func generateArchived(g *generator) { g.archiveWrites(func() { generateTables(g) }) }
+
+// archiveWrites runs write with an archive. It then clears the setting, since a copy has another path, and stops the cluster.
+func (g *generator) archiveWrites(write func()) {
 	directory := createSharedMemoryDirectory(g.t) // The metadata log keeps this path.
 	g.requireSuccess(nil, "settings set archive=file://%s archive_retention=876000h", directory)
 	g.waitForSuccess("archive sync")
-	generateTables(g)
+	write()
 	g.waitForSuccess("archive sync")
 	g.requireSuccess(nil, "settings set archive=none")
 	g.requireSuccess(nil, "local down")
 	require.NoError(g.t, os.CopyFS(filepath.Join(g.directory, objectStoreDirectory), os.DirFS(directory)))
 }
 
-func TestArchiveOfTheLastReleaseIsRestoredAndContinued(t *testing.T) {
+func TestArchiveOfEachReleaseIsRestoredAndContinued(t *testing.T) {
 	t.Parallel()
 	binary := buildBinary(t, "../..")
-	for _, commit := range []string{thirdRelease, lastRelease} {
-		t.Run(commit, func(t *testing.T) { verifyArchiveOfRelease(t, binary, commit) })
+	for _, commit := range []string{thirdRelease, fourthRelease, lastRelease} {
+		t.Run(commit, func(t *testing.T) { verifyArchiveOfRelease(t, binary, commit, archivedDirectory) })
 	}
+	t.Run("collections", func(t *testing.T) { verifyArchiveOfRelease(t, binary, lastRelease, collectionsDirectory) })
 }
 
-func verifyArchiveOfRelease(t *testing.T, binary, commit string) {
-	packed, err := os.ReadFile(archivedDirectory.getArchivePath(commit))
+func verifyArchiveOfRelease(t *testing.T, binary, commit string, golden goldenDirectory) {
+	packed, err := os.ReadFile(golden.getArchivePath(commit))
 	require.NoError(t, err)
-	c, _ := startGoldenDirectory(t, binary, archivedDirectory, packed)
-	expected := c.readExpectation().Replies
+	c, _ := startGoldenDirectory(t, binary, golden, packed)
+	expected := c.readExpectation()
 	c.requireRestoredReplies(expected)
 
 	c.waitForSuccess("settings set archive=" + c.getObjectStoreURL())
 	c.waitForSuccess("upgrade finalize")
 	written := generateValues(keyPrefix, keyCount, 7, "upgraded")
 	c.writeKeys(written)
-	maps.Copy(expected, written)
+	maps.Copy(expected.Replies, written)
 	c.waitForSuccess("archive sync")
 	c.requireRestoredReplies(expected)
 }
 
 // requireRestoredReplies verifies the archive of c, and restores it into a new cluster.
-func (c *cluster) requireRestoredReplies(expected replies) {
+func (c *cluster) requireRestoredReplies(expected expectation) {
 	c.requireSuccess(nil, "archive verify --archive %s", c.getObjectStoreURL())
 	restored := &cluster{t: c.t, binary: c.binary, directory: c.t.TempDir()}
 	restored.requireSuccess(nil, "local up --nodes 3 --racks 3 --meta 1 --partitions %d", partitionCount)
 	localtest.PrintLogsOnFailure(restored.t, restored.directory)
 	defer restored.runCommand(nil, "local down")
 	restored.requireSuccess(nil, "restore --archive %s", c.getObjectStoreURL())
-	restored.requireReplies(expected)
+	restored.requireReplies(expected.Replies)
+	restored.requireCommandReplies(expected.CommandReplies)
 }

@@ -4,16 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
-	"time"
-
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 )
 
-// openingTimeout is how long an approved partition must stay closed to show known bug 2406.
-const openingTimeout = 10 * time.Second
-
-// verifyApprovalUnderOldMembers continues partition 0 from a stale copy, while only the members run the program of commit.
-func (c *rollingCluster) verifyApprovalUnderOldMembers(commit string) {
+// verifyApprovalUnderOldMembers continues partition 0 from a stale copy, while only the members run the old program.
+func (c *rollingCluster) verifyApprovalUnderOldMembers() {
 	c.waitForSuccess("settings set isolation_timeout=5s replace_lone_after=1s")
 	c.restartProcesses(c.newBinary, slices.DeleteFunc(c.listProcesses(), func(name string) bool { return !isNode(name) })...)
 	replicas := c.getPartitions("partitions")[0].Replicas
@@ -35,17 +29,6 @@ func (c *rollingCluster) verifyApprovalUnderOldMembers(commit string) {
 	isOpen := func() bool {
 		partitions := c.getPartitions("partitions")
 		return len(partitions) > 0 && slices.Contains([]string{"degraded", "healthy"}, partitions[0].State)
-	}
-	if commit == thirdRelease {
-		for deadline := time.Now().Add(openingTimeout); time.Now().Before(deadline) && !isOpen(); {
-			time.Sleep(100 * time.Millisecond)
-		}
-		knownbug.ExpectSymptom(c.t, 2406, !isOpen(), "the approved partition does not open under the old members")
-		for _, name := range slices.DeleteFunc(c.listProcesses(), isNode) {
-			c.endProcess(name, syscall.SIGTERM)
-			c.startProcess(c.newBinary, name, c.sharedMemoryDirectory)
-			c.waitForProcess(name)
-		}
 	}
 	c.waitUntil("partition 0 is open", func() string { return describeUnless(isOpen(), fmt.Sprint(c.getPartitions("diagnose --partition 0"))) })
 }

@@ -14,15 +14,13 @@ const (
 	firstRelease  = "96aa0f9"
 	secondRelease = "877d2b1"
 	thirdRelease  = "56ceeca"
-	lastRelease   = "3dd9de4"
-	// currentVersion is the highest cluster version of this source, as a JSON number.
-	currentVersion = 6.0
+	fourthRelease = "3dd9de4"
+	lastRelease   = "e2314da2"
+	// lastVersion is the cluster version of lastRelease, and currentVersion the highest of this source, as JSON numbers.
+	lastVersion, currentVersion = 5.0, 6.0
 )
 
-var releases = []string{firstRelease, secondRelease, thirdRelease, lastRelease}
-
-// rollingVersions has the cluster version of each release from which the upgrade rolls, as a JSON number.
-var rollingVersions = map[string]float64{thirdRelease: 3, lastRelease: 4}
+var releases = []string{firstRelease, secondRelease, thirdRelease, fourthRelease, lastRelease}
 
 // extractRelease returns a temporary directory with the source of commit.
 func extractRelease(t *testing.T, commit string) (sourceDirectory string) {

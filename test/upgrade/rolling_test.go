@@ -21,13 +21,12 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
-var runsRollingUpgrade = flag.Bool("rolling", false, "run the rolling upgrades from the commits "+thirdRelease+" and "+lastRelease)
+var runsRollingUpgrade = flag.Bool("rolling", false, "run the rolling upgrade from the commit "+lastRelease)
 
 // rollingCluster is a cluster under load whose processes each run the old or the new binary.
 type rollingCluster struct {
 	*cluster
 	oldBinary, newBinary  string
-	oldVersion            float64
 	sharedMemoryDirectory string
 	// expected holds the keys that each step overwrites, and stepCount counts those steps.
 	expected  replies
@@ -39,14 +38,7 @@ func TestRollingUpgrade(t *testing.T) {
 	if !*runsRollingUpgrade {
 		t.Skip("needs -rolling")
 	}
-	newBinary := buildBinary(t, "../..")
-	for _, commit := range slices.Sorted(maps.Keys(rollingVersions)) {
-		t.Run(commit, func(t *testing.T) { verifyRollingUpgrades(t, commit, newBinary) })
-	}
-}
-
-func verifyRollingUpgrades(t *testing.T, commit, newBinary string) {
-	sourceDirectory := extractRelease(t, commit)
+	newBinary, sourceDirectory := buildBinary(t, "../.."), extractRelease(t, lastRelease)
 	oldBinaries := map[string]string{"released": buildBinary(t, sourceDirectory)}
 	makeDecoderStrict(t, sourceDirectory)
 	oldBinaries["strict"] = buildBinary(t, sourceDirectory)
@@ -56,31 +48,31 @@ func verifyRollingUpgrades(t *testing.T, commit, newBinary string) {
 	})
 	t.Run("decommissioned_node", func(t *testing.T) {
 		t.Parallel()
-		startRollingCluster(t, oldBinaries["released"], newBinary, rollingVersions[commit], 0).verifyFeedBesideAnOldNode()
+		startRollingCluster(t, oldBinaries["released"], newBinary, 0).verifyFeedBesideAnOldNode()
 	})
 	t.Run("approval", func(t *testing.T) {
 		t.Parallel()
-		startRollingCluster(t, oldBinaries["released"], newBinary, rollingVersions[commit], 0).verifyApprovalUnderOldMembers(commit)
+		startRollingCluster(t, oldBinaries["released"], newBinary, 0).verifyApprovalUnderOldMembers()
 	})
 	// Each order leaves old and new nodes under members of one program.
 	orders := map[string][]string{"members_first": {"m0", "m1", "m2", "n0", "n1"}, "nodes_first": {"n0", "n1"}}
-	// Neither release has remote marks by default. With them, the strict decoder also gets the messages to and from mark holders.
-	holderCounts := map[string]int{"released": 0, "strict": 3}
+	// With remote marks, the strict decoder also gets the messages to and from mark holders.
+	holderCounts := map[string]int{"released": 0, "strict": 6}
 	for variant, oldBinary := range oldBinaries {
 		for order, firstNames := range orders {
 			t.Run(variant+"/"+order, func(t *testing.T) {
 				t.Parallel()
-				startRollingCluster(t, oldBinary, newBinary, rollingVersions[commit], holderCounts[variant]).verifyUpgrade(firstNames)
+				startRollingCluster(t, oldBinary, newBinary, holderCounts[variant]).verifyUpgrade(firstNames)
 			})
 		}
 	}
 }
 
-func startRollingCluster(t *testing.T, oldBinary, newBinary string, oldVersion float64, holderCount int) *rollingCluster {
+func startRollingCluster(t *testing.T, oldBinary, newBinary string, holderCount int) *rollingCluster {
 	// The directory is on tmpfs, because verifyCommands permits no error, and other programs can stall a disk.
 	c := &rollingCluster{
 		cluster: &cluster{t: t, binary: oldBinary, directory: createSharedMemoryDirectory(t)}, oldBinary: oldBinary, newBinary: newBinary,
-		oldVersion: oldVersion, expected: replies{},
+		expected: replies{},
 	}
 	c.requireSuccess(nil, "init --cluster %s --nodes 4 --racks 4 --partitions %d --set log_size=4MiB --set mark_holders=%d",
 		c.getClusterFile(), partitionCount, holderCount)
@@ -178,7 +170,7 @@ func (c *rollingCluster) restartProcesses(binary string, names ...string) {
 
 // waitForProcess waits until status shows the program that the named process runs.
 func (c *rollingCluster) waitForProcess(name string) {
-	list, expected := "metas", map[string]any{"name": name, "max_cluster_version": c.oldVersion}
+	list, expected := "metas", map[string]any{"name": name, "max_cluster_version": lastVersion}
 	if c.processes[name].Path == c.newBinary {
 		expected["max_cluster_version"] = currentVersion
 	}

@@ -21,7 +21,8 @@ func TestGoldenDirectoriesOpenWhole(t *testing.T) {
 	}
 }
 
-// verifyRelease upgrades each directory of commit twice: "salvor bootstrap" is not needed, and does no harm.
+// verifyRelease upgrades each directory of commit twice: "salvor bootstrap" is not needed, and does no harm. The second
+// time it also finalizes the upgrade.
 func verifyRelease(t *testing.T, binary, commit string) {
 	for _, golden := range listGoldenDirectories(commit) {
 		for _, runsBootstrap := range []bool{false, true} {
@@ -36,7 +37,10 @@ func verifyRelease(t *testing.T, binary, commit string) {
 					c.requireSuccess(&bootstrap, "bootstrap")
 					require.False(t, bootstrap.Created, "bootstrap created the partitions of an existing cluster")
 				}
-				c.verifyGoldenDirectory(restartProcesses, runsBootstrap && commit == lastRelease)
+				c.verifyGoldenDirectory(restartProcesses, runsBootstrap)
+				c.requireOutputs(map[string]any{"status": map[string]any{
+					"cluster_version": map[bool]float64{false: lastVersion, true: currentVersion}[runsBootstrap],
+				}})
 				c.requireOutputs(map[string]any{"settings": map[string]any{"settings": map[string]any{"isolation_timeout": "5s"}}})
 			})
 		}
@@ -91,6 +95,7 @@ func (c *cluster) verifyGoldenDirectory(restartProcesses func(), finalizes bool)
 	expected := c.readExpectation()
 	requireExpectedState := func() {
 		c.requireReplies(expected.Replies)
+		c.requireCommandReplies(expected.CommandReplies)
 		c.waitForHealthyCount(partitionCount - expected.DeadCount)
 		c.requireOutputs(expected.Outputs)
 		c.requireOutputs(expected.OutputsBeforeApproval)
