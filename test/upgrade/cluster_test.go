@@ -130,6 +130,7 @@ type partitionOutput struct {
 	ID             int
 	State, Primary string
 	Replicas       []string
+	Survivors      []struct{ Node string }
 	WaitingFor     []string `json:"waiting_for"`
 	Loss           *struct{ Token string }
 }

@@ -4,19 +4,26 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/stretchr/testify/require"
 )
 
-// verifyFeedBesideAnOldNode finishes the upgrade while the decommissioned n3 still runs the old binary.
+// verifyFeedBesideAnOldNode finishes the upgrade while the decommissioned n3 still runs the old binary, which then exits.
 func (c *rollingCluster) verifyFeedBesideAnOldNode() {
 	c.waitForSuccess("decommission n3")
 	c.restartProcesses(c.newBinary, slices.DeleteFunc(c.listProcesses(), func(name string) bool { return name == "n3" })...)
 	c.binary = c.newBinary
+	old := c.processes["n3"]
+	delete(c.processes, "n3")
+	defer old.Process.Kill() //nolint:errcheck // It has exited, unless the test fails.
 	c.waitForSuccess("upgrade finalize")
+	c.waitUntil("n3 has refused the cluster version", func() string {
+		log, err := os.ReadFile(filepath.Join(c.directory, "n3", "log"))
+		require.NoError(c.t, err)
+		return describeUnless(strings.Contains(string(log), fmt.Sprint("the cluster has version ", currentVersion)), string(log))
+	})
 
 	// Separate files keep a warning from splitting an event.
 	feed, directory := c.newCommand("feed"), c.t.TempDir()
@@ -37,12 +44,12 @@ func (c *rollingCluster) verifyFeedBesideAnOldNode() {
 		require.NoError(c.t, err)
 		return string(content)
 	}
-	c.waitUntil("the feed keeps trying n3", func() string {
-		text := readOutput(warnings)
-		return describeUnless(unreachableOldNode.MatchString(text), text)
+	c.waitUntil("the feed has started", func() string {
+		c.writeKeys(replies{"feed:start": "started"})
+		return describeUnless(strings.Contains(readOutput(events), "started"), readOutput(warnings))
 	})
 
-	values := generateValues("feed", keyCount, 1, "after the warning")
+	values := generateValues("feed", keyCount, 1, "after the upgrade")
 	c.writeKeys(values)
 	c.waitUntil("the feed has delivered every later write", func() string {
 		text := readOutput(events)
@@ -50,5 +57,3 @@ func (c *rollingCluster) verifyFeedBesideAnOldNode() {
 		return describeUnless(len(missing) == 0, fmt.Sprint(len(missing), " missing values, and the warnings ", readOutput(warnings)))
 	})
 }
-
-var unreachableOldNode = regexp.MustCompile(`keeps trying.*node n3 supports at most`)

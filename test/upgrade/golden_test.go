@@ -31,6 +31,8 @@ type goldenDirectory struct {
 	isLocalCluster bool
 	// hasSlotHash selects the default key hash of cluster version 5. getPartition then does not apply.
 	hasSlotHash bool
+	// finishRecovery, unless it is nil, has the steps of an operator that the released binary did not need.
+	finishRecovery func(*cluster)
 }
 
 func (g goldenDirectory) getArchivePath(commit string) string {
@@ -243,7 +245,14 @@ func generatePendingSalvage(g *generator) {
 	g.recordOutputs()
 }
 
-var unfinishedRebuildDirectory = goldenDirectory{name: "unfinished_rebuild", flags: "--nodes 3", generate: generateUnfinishedRebuild}
+var unfinishedRebuildDirectory = goldenDirectory{
+	name: "unfinished_rebuild", flags: "--nodes 3", generate: generateUnfinishedRebuild,
+	// From cluster version 4 on, the return of the copies is no proof.
+	finishRecovery: func(c *cluster) {
+		c.waitForSuccess("recommission n2")
+		c.approveEveryPartition()
+	},
+}
 
 // generateUnfinishedRebuild rebuilds the metadata of cluster version 3 without n2, whose copy each partition then awaits.
 func generateUnfinishedRebuild(g *generator) {

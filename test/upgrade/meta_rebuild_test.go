@@ -4,6 +4,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,13 +20,7 @@ func TestForcedRebuildKeepsTheDataOfEachRelease(t *testing.T) {
 			t.Parallel()
 			c := startWithoutMetadata(t, binary, commit)
 			c.waitForSuccess("meta rebuild --force")
-			c.waitUntil("every partition has a loss report", func() string {
-				diagnosed := c.getPartitions("diagnose")
-				return describeUnless(len(diagnosed) == partitionCount, diagnosed)
-			})
-			for _, partition := range c.getPartitions("diagnose") {
-				c.requireSuccess(nil, "%s", formatApproval(partition))
-			}
+			c.approveEveryPartition()
 			c.requireReplies(c.readExpectation().Replies)
 			c.requireOutputs(map[string]any{"status": map[string]any{"cluster_version": lastVersion}})
 		})
@@ -66,6 +61,19 @@ func TestRebuildAfterTheMigrationIsProven(t *testing.T) {
 			c.waitForSuccess("meta rebuild")
 			c.requireReplies(expected)
 		})
+	}
+}
+
+// approveEveryPartition waits until each partition has a loss report that counts all three copies, and approves those.
+func (c *cluster) approveEveryPartition() {
+	var diagnosed []partitionOutput
+	c.waitUntil("every partition has a loss report", func() string {
+		diagnosed = c.getPartitions("diagnose")
+		isIncomplete := func(partition partitionOutput) bool { return partition.Loss == nil || len(partition.Survivors) < 3 }
+		return describeUnless(len(diagnosed) == partitionCount && !slices.ContainsFunc(diagnosed, isIncomplete), diagnosed)
+	})
+	for _, partition := range diagnosed {
+		c.requireSuccess(nil, "%s", formatApproval(partition))
 	}
 }
 

@@ -37,6 +37,9 @@ func verifyRelease(t *testing.T, binary, commit string) {
 					c.requireSuccess(&bootstrap, "bootstrap")
 					require.False(t, bootstrap.Created, "bootstrap created the partitions of an existing cluster")
 				}
+				if golden.finishRecovery != nil {
+					golden.finishRecovery(c)
+				}
 				c.verifyGoldenDirectory(restartProcesses, runsBootstrap)
 				c.requireOutputs(map[string]any{"status": map[string]any{
 					"cluster_version": map[bool]float64{false: lastVersion, true: currentVersion}[runsBootstrap],
