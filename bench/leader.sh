@@ -47,7 +47,7 @@ start_racks() {
 
 run_local up --nodes "$node_count" --racks 40 --partitions "$partition_count" --tls --set replace_lone_after=1h
 leader=$("$salvor" status --json | jq -r .leader)
-leader_address=$(grep -A3 "name: $leader\b" "$SALVOR_CLUSTER" | grep -oP '(?<!admin_)address: \K[^ ,}]+' | head -1)
+leader_address=$(grep -oP "name: $leader, address: '\\K[^']+" "$SALVOR_CLUSTER")
 "$salvor" load --no-history --read-share 0 --delete-share 0 --skew 0 --keys 10000000 --rate "$rate" --clients "$client_count" --duration 0 &>/dev/null &
 direct_pids+=($!)
 sleep 28
