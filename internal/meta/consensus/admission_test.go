@@ -5,11 +5,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 // A moved member that every voter answers joins under its former ID, and could then never become the server that the leader has added.
 func TestHandshakeThatOverlapsAnAdmissionIsRefused(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := startChangeableGroup(t, 3)
 		leader, term := g.waitForLeader()
 		name := g.getOthers(leader.config.Name)[0]

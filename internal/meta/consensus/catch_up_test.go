@@ -11,10 +11,16 @@ import (
 	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
 func TestIncident58MemberIsNotCurrentUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testIncident58MemberIsNotCurrentUntilItHasCaughtUp)
+}
+
+func testIncident58MemberIsNotCurrentUntilItHasCaughtUp(t *testing.T) {
 	g := startGroup(t, 3)
 	g.kill("m2")
 	g.commit(strings.Repeat("a", 2*snapshotFrameSize))
@@ -46,6 +52,11 @@ func TestIncident58MemberIsNotCurrentUntilItHasCaughtUp(t *testing.T) {
 }
 
 func TestSnapshotThatCannotBeStoredRepeatsNoCommand(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testSnapshotThatCannotBeStoredRepeatsNoCommand)
+}
+
+func testSnapshotThatCannotBeStoredRepeatsNoCommand(t *testing.T) {
 	g := startGroup(t, 3)
 	leader, _ := g.waitForLeader()
 	follower := g.getProcess(g.getOthers(leader.config.Name)[0])
@@ -62,7 +73,8 @@ func TestSnapshotThatCannotBeStoredRepeatsNoCommand(t *testing.T) {
 }
 
 func TestIncident58SlowTransferOutlastsItsDeadline(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		const unitCount = 100
 		sender, receiver := net.Pipe()
 		go func() {

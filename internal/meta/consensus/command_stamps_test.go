@@ -2,9 +2,7 @@ package consensus
 
 import (
 	"fmt"
-	"runtime"
 	"testing"
-	"testing/synctest"
 
 	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/require"
@@ -12,15 +10,9 @@ import (
 
 	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
-
-// runInSerialBubble is synctest.Test with GOMAXPROCS 1, so t must not be parallel. Go 1.26 runs all timers of a bubble in
-// one context of the race detector, which can crash if two threads run timers at once.
-func runInSerialBubble(t *testing.T, test func(*testing.T)) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	synctest.Test(t, test)
-}
 
 // compactAndRestart leaves the named members without any entry up to their last command.
 func (g *testGroup) compactAndRestart(names ...string) {
@@ -33,10 +25,11 @@ func (g *testGroup) compactAndRestart(names ...string) {
 }
 
 func TestSnapshotHidesNoFork(t *testing.T) {
+	t.Parallel()
 	for name, hasLeader := range map[string]bool{"running majority": true, "simultaneous start": false} {
 		t.Run(name, func(t *testing.T) {
-			runInSerialBubble(t, func(t *testing.T) {
-				g := writeForkedLogs(t, startSimulatedGroup(t, 3), "m0", "m1", "m2")
+			sockettest.Run(t, func(t *testing.T) {
+				g := writeForkedLogs(t, startGroup(t, 3), "m0", "m1", "m2")
 				g.start("m0", "m1")
 				g.commit("without the intact member")
 				g.compactAndRestart("m0", "m1")
@@ -52,8 +45,9 @@ func TestSnapshotHidesNoFork(t *testing.T) {
 }
 
 func TestCompactedRebuildSupersedesAFork(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
-		g := writeForkedLogs(t, startSimulatedGroup(t, 3), "m0", "m1", "m2")
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
+		g := writeForkedLogs(t, startGroup(t, 3), "m0", "m1", "m2")
 		g.start("m0", "m1")
 		g.commit(rebuildCommand)
 		g.commit("after the rebuild")
@@ -65,6 +59,7 @@ func TestCompactedRebuildSupersedesAFork(t *testing.T) {
 }
 
 func TestMemberBehindASnapshotIsNoFork(t *testing.T) {
+	t.Parallel()
 	for name, stopMember := range map[string]func(*testGroup){
 		"command in its log":      func(g *testGroup) { g.kill("m2") },
 		"command in its snapshot": func(g *testGroup) { g.takeSnapshot("m2"); g.kill("m2") },
@@ -80,8 +75,8 @@ func TestMemberBehindASnapshotIsNoFork(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runInSerialBubble(t, func(t *testing.T) {
-				g := startSimulatedGroup(t, 3)
+			sockettest.Run(t, func(t *testing.T) {
+				g := startGroup(t, 3)
 				stopMember(g)
 				for round := range 3 {
 					g.commit(fmt.Sprint("round ", round))

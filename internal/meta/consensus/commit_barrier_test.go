@@ -5,12 +5,13 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 // commitWithoutLateMember commits commands until the leader has awaited every member for one, and returns that leader.
@@ -38,7 +39,7 @@ func (g *testGroup) commitWithoutLateMember() string {
 func TestCommitJustBeforeAPowerCutRevealsARestore(t *testing.T) {
 	t.Parallel()
 	for name, isLeader := range map[string]bool{"intact leader": true, "intact follower": false} {
-		t.Run(name, func(t *testing.T) {
+		runParallelSubtest(t, name, func(t *testing.T) {
 			g := startGroup(t, 3)
 			g.waitForRecordedRuns()
 			images := g.readDirectories()
@@ -67,7 +68,8 @@ func TestCommitJustBeforeAPowerCutRevealsARestore(t *testing.T) {
 }
 
 func TestBarrierAwaitsAMemberUnlessItIsLateOrUnreachable(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		barrier := newCommitBarrier(ctx, 1, func() position { return position{} })
@@ -96,7 +98,8 @@ func TestBarrierAwaitsAMemberUnlessItIsLateOrUnreachable(t *testing.T) {
 }
 
 func TestSkippedBarrierRequestsTheSaveWithoutAwaitingIt(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		member, start := &Member{machine: &machineAdapter{}}, time.Now()
 		leading := &leadership{barrier: newCommitBarrier(t.Context(), 1, func() position { return position{} })}
 		member.SetCommitBarrier(false)
@@ -109,10 +112,14 @@ func TestSkippedBarrierRequestsTheSaveWithoutAwaitingIt(t *testing.T) {
 // A barrier without a timeout would let one member's disk stop every failover.
 func TestGroupCommitsWhileAFollowerDiskIsStalled(t *testing.T) {
 	t.Parallel()
-	g, gates := newGroup(t, 3), map[string]*sync.RWMutex{}
+	sockettest.Run(t, testGroupCommitsWhileAFollowerDiskIsStalled)
+}
+
+func testGroupCommitsWhileAFollowerDiskIsStalled(t *testing.T) {
+	g, gates := newGroup(t, 3), map[string]*channelMutex{}
 	for _, name := range g.names {
 		config := g.createConfig(name)
-		gates[name] = new(sync.RWMutex)
+		gates[name] = new(channelMutex)
 		config.FS = stallingFS{config.FS, gates[name]}
 		g.startWithConfig(config)
 	}

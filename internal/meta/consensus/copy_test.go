@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 const copyAddress = "copy:7400"
@@ -19,7 +22,7 @@ type copiedGroup struct {
 
 // prepareCopy starts every process but the copy, whose Config.Address is that of the original.
 func prepareCopy(t *testing.T) *copiedGroup {
-	c := &copiedGroup{original: startSimulatedGroup(t, 3), moved: newSimulatedGroup(t, 3)}
+	c := &copiedGroup{original: startGroup(t, 3), moved: newGroup(t, 3)}
 	c.original.waitForRecordedRuns()
 	c.original.kill("m2")
 	c.moved.disks["m2"], c.moved.history = c.original.disks["m2"], c.original.getHistory()
@@ -40,7 +43,8 @@ func (c *copiedGroup) runCopy() bool {
 }
 
 func TestCopyAtAnotherAddressDoesNotJoinWhileAPeerIsSilent(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		c := prepareCopy(t)
 		c.copyConfig.Address = copyAddress
 		c.original.setIsolated("copy", true)
@@ -48,14 +52,15 @@ func TestCopyAtAnotherAddressDoesNotJoinWhileAPeerIsSilent(t *testing.T) {
 			require.False(t, c.runCopy())
 			c.moved.requireNoLeader("address has changed from m0:7400 to " + copyAddress)
 			c.moved.kill("m0")
-			c.copyConfig.Listener = c.moved.listen(t)
+			c.copyConfig.Listener = porttest.OpenListener(t)
 		}
 		c.original.commit("with the vote of the original")
 	})
 }
 
 func TestRefusedCopyDoesNotJoinWhenThePeerBecomesSilent(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		c := prepareCopy(t)
 		require.False(t, c.runCopy())
 		c.original.setIsolated("copy", true)
@@ -65,7 +70,8 @@ func TestRefusedCopyDoesNotJoinWhenThePeerBecomesSilent(t *testing.T) {
 }
 
 func TestCopyAtTheSameAddressStopsAtALateRefusal(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		c := prepareCopy(t)
 		c.original.setIsolated("copy", true)
 		require.True(t, c.runCopy(), "while the other peer is silent, a copy at the same address equals a restart")
@@ -78,8 +84,9 @@ func TestCopyAtTheSameAddressStopsAtALateRefusal(t *testing.T) {
 }
 
 func TestMovedMemberNeedsEveryPeerOnce(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
-		g := startSimulatedGroup(t, 3)
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
+		g := startGroup(t, 3)
 		startMoved := func() {
 			config := g.createConfig("m0")
 			config.Address = "moved:7400"

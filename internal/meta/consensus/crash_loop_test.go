@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 // repeatStart starts and kills the member name until it has run more often than memberState.Runs can hold.
@@ -18,7 +20,7 @@ func (g *testGroup) repeatStart(name string) {
 
 // restoreKnownToAllPeers returns a stopped group in which every peer has recorded a run that the disk of m0 lacks.
 func restoreKnownToAllPeers(t *testing.T) *testGroup {
-	g := startSimulatedGroup(t, 3)
+	g := startGroup(t, 3)
 	g.kill("m0")
 	image := g.disks["m0"].Snapshot()
 	g.start("m0")
@@ -38,7 +40,8 @@ func (g *testGroup) checkDiskWithPeer(name, peer string) diskStatus {
 }
 
 func TestRestoredDiskIsDetectedAfterACrashLoop(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := restoreKnownToAllPeers(t)
 		g.repeatStart("m0")
 		require.Equal(t, diskStale, g.checkDiskWithPeer("m0", "m2"))
@@ -51,10 +54,11 @@ func TestRestoredDiskIsDetectedAfterACrashLoop(t *testing.T) {
 }
 
 func TestIntactDiskStaysValidAfterACrashLoop(t *testing.T) {
+	t.Parallel()
 	for description, runningPeers := range map[string][]string{"no peer": nil, "one peer": {"m1"}} {
 		t.Run(description, func(t *testing.T) {
-			runInSerialBubble(t, func(t *testing.T) {
-				g := startSimulatedGroup(t, 3)
+			sockettest.Run(t, func(t *testing.T) {
+				g := startGroup(t, 3)
 				g.waitForRecordedRuns()
 				g.kill(g.names...)
 				g.start(runningPeers...)
@@ -71,8 +75,9 @@ func TestIntactDiskStaysValidAfterACrashLoop(t *testing.T) {
 }
 
 func TestRestoredDiskIsDetectedAfterACrashLoopWithAnOutdatedPeer(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
-		g := startSimulatedGroup(t, 5)
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
+		g := startGroup(t, 5)
 		g.waitForRecordedRuns()
 		g.kill("m0", "m1")
 		image := g.disks["m0"].Snapshot()

@@ -7,6 +7,7 @@ import (
 	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
@@ -72,6 +73,11 @@ func TestIncident38EntriesAfterAFailedSyncAndARestartAreDurable(t *testing.T) {
 }
 
 func TestIncident39ScrubReplacesCachedRaftFilesWithBadSectors(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testIncident39ScrubReplacesCachedRaftFilesWithBadSectors)
+}
+
+func testIncident39ScrubReplacesCachedRaftFilesWithBadSectors(t *testing.T) {
 	g := startGroup(t, 1)
 	g.commitAndCompact("second")
 	process, fileSystem := g.getProcess("m0"), g.disks["m0"].FS()
@@ -126,6 +132,11 @@ func (g *testGroup) requireFullMember(name string) {
 }
 
 func TestIncident41MemberContinuesAfterASyncWithoutSpace(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testIncident41MemberContinuesAfterASyncWithoutSpace)
+}
+
+func testIncident41MemberContinuesAfterASyncWithoutSpace(t *testing.T) {
 	g := startGroup(t, 3)
 	leader, term := g.waitForLeader()
 	name := leader.config.Name
@@ -138,6 +149,11 @@ func TestIncident41MemberContinuesAfterASyncWithoutSpace(t *testing.T) {
 }
 
 func TestIncident43MemberWithoutDescriptorsWaitsAndIsNotDamaged(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testIncident43MemberWithoutDescriptorsWaitsAndIsNotDamaged)
+}
+
+func testIncident43MemberWithoutDescriptorsWaitsAndIsNotDamaged(t *testing.T) {
 	g := startGroup(t, 3)
 	g.kill("m0")
 	g.disks["m0"].SetDenial(fault.Denial{Descriptors: true})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 )
 
@@ -39,6 +40,10 @@ func (f slowFile) Sync() error {
 
 func TestElectionSucceedsWhenAVoteOutlastsTheTimeout(t *testing.T) {
 	t.Parallel()
+	sockettest.Run(t, testElectionSucceedsWhenAVoteOutlastsTheTimeout)
+}
+
+func testElectionSucceedsWhenAVoteOutlastsTheTimeout(t *testing.T) {
 	g, latency := newGroup(t, 3), new(atomic.Int64)
 	for _, name := range g.names {
 		config := g.createConfig(name)

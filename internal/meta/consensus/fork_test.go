@@ -5,6 +5,8 @@ import (
 
 	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 const rebuildCommand = "rebuild"
@@ -40,7 +42,7 @@ func forkGroup(t *testing.T, hasElection bool) *testGroup {
 func TestIntactMemberStopsARestoredMajority(t *testing.T) {
 	t.Parallel()
 	for name, hasElection := range map[string]bool{"lower term": false, "same term": true} {
-		t.Run(name, func(t *testing.T) {
+		runParallelSubtest(t, name, func(t *testing.T) {
 			g := forkGroup(t, hasElection)
 			g.start("m2")
 			for _, name := range g.names {
@@ -60,6 +62,11 @@ func TestIntactMemberStopsARestoredMajority(t *testing.T) {
 }
 
 func TestRebuildSupersedesTheEntriesOfALateMember(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testRebuildSupersedesTheEntriesOfALateMember)
+}
+
+func testRebuildSupersedesTheEntriesOfALateMember(t *testing.T) {
 	g := forkGroup(t, true)
 	for _, process := range g.getProcesses() {
 		applied := process.getCommitted().Position
@@ -98,6 +105,11 @@ func (g *testGroup) commitUnappliedRebuild() bool {
 
 // The test's state machine never calls SetRebuildEntry, as if each member had crashed before it applied the rebuild.
 func TestRebuildIsSavedWithItsCommit(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testRebuildIsSavedWithItsCommit)
+}
+
+func testRebuildIsSavedWithItsCommit(t *testing.T) {
 	g := forkGroup(t, true)
 	waitUntil(t, "the rebuild is committed", g.commitUnappliedRebuild)
 	for _, process := range g.getProcesses() {
@@ -110,6 +122,11 @@ func TestRebuildIsSavedWithItsCommit(t *testing.T) {
 }
 
 func TestAppendNeverReplacesACommittedEntry(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testAppendNeverReplacesACommittedEntry)
+}
+
+func testAppendNeverReplacesACommittedEntry(t *testing.T) {
 	g := startGroup(t, 3)
 	follower := g.getProcess("m2")
 	committed := follower.getCommitted().Position
@@ -146,7 +163,8 @@ func restoreFromBeforeGrowth(t *testing.T) (g *testGroup, startRestored func(...
 }
 
 func TestMembersFromBeforeTheGrowthAreStale(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g, startRestored := restoreFromBeforeGrowth(t)
 		for _, name := range []string{"m0", "m1"} {
 			startRestored(name)
@@ -158,8 +176,9 @@ func TestMembersFromBeforeTheGrowthAreStale(t *testing.T) {
 
 // A group that the previous release has grown stores no configuration, and an earlier image has fewer founders.
 func TestImageWithFewerFoundersIsStale(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
-		g := startSimulatedGroup(t, 5)
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
+		g := startGroup(t, 5)
 		g.kill("m0")
 		image := g.disks["m0"].Snapshot()
 		g.start("m0")
@@ -178,7 +197,8 @@ func TestImageWithFewerFoundersIsStale(t *testing.T) {
 }
 
 func TestStaleMemberDiscardsTheEntriesOfItsOwnLeader(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g, startRestored := restoreFromBeforeGrowth(t)
 		g.kill("m2", "m3", "m4")
 		history := g.getHistory()

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"flag"
 	"fmt"
 	"io"
 	"log/slog"
@@ -20,29 +19,23 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/network/porttest"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
-// waitTimeout bounds a wait in simulated time. In real time, a wait only ends a hang, so it exceeds any stall of a busy machine.
-const waitTimeout, realWaitTimeout = 20 * time.Second, 2 * time.Minute
+// waitTimeout bounds a wait in simulated time.
+const waitTimeout = 20 * time.Second
 
-var processStart = time.Now()
-
-// TestMain runs more tests at once than there may be cores: they mostly wait for protocol timeouts.
-func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", "12"); err != nil {
-		panic(err)
-	}
-	m.Run()
+func runParallelSubtest(t *testing.T, name string, test func(*testing.T)) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		sockettest.Run(t, test)
+	})
 }
 
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
-	timeout := realWaitTimeout
-	if time.Now().Before(processStart) { // The clock of a synctest bubble starts in the year 2000.
-		timeout = waitTimeout
-	}
-	require.Eventually(t, condition, timeout, time.Millisecond, "timeout waiting until %s", description)
+	require.Eventually(t, condition, waitTimeout, time.Millisecond, "timeout waiting until %s", description)
 }
 
 func newDisk() *fault.Disk { return fault.NewDisk(func() time.Duration { return 0 }) }
@@ -52,13 +45,12 @@ type testProcess struct {
 	machine *testMachine
 }
 
-// testGroup runs members on loopback. It asserts that no term has two leaders, and that all members
+// testGroup runs members within sockettest.Run. It asserts that no term has two leaders, and that all members
 // apply the same commands, across restarts.
 type testGroup struct {
-	t      testing.TB
-	names  []string
-	disks  map[string]*fault.Disk
-	listen func(testing.TB) net.Listener
+	t     testing.TB
+	names []string
+	disks map[string]*fault.Disk
 	// replaceAfter is the argument of each started member's SetReplaceAfter.
 	replaceAfter time.Duration
 
@@ -77,8 +69,9 @@ type testGroup struct {
 }
 
 func newGroup(t testing.TB, memberCount int) *testGroup {
+	require.NotNil(t, sockettest.FindNetwork(t), "a group needs sockettest.Run")
 	g := &testGroup{
-		t: t, listen: listenOnLoopback, disks: map[string]*fault.Disk{}, processes: map[string]testProcess{},
+		t: t, disks: map[string]*fault.Disk{}, processes: map[string]testProcess{},
 		isolated: map[string]bool{}, streams: map[[2]string][]net.Conn{}, leaders: map[uint64]string{},
 		addresses: map[string]string{}, originals: map[string]testProcess{},
 	}
@@ -98,13 +91,7 @@ func newGroup(t testing.TB, memberCount int) *testGroup {
 }
 
 // startGroup returns a running group in which every member has applied one command.
-func startGroup(t *testing.T, memberCount int) *testGroup {
-	t.Parallel()
-	return startAnotherGroup(t, memberCount)
-}
-
-// startAnotherGroup is startGroup for a test that has called t.Parallel.
-func startAnotherGroup(t *testing.T, memberCount int) *testGroup {
+func startGroup(t testing.TB, memberCount int) *testGroup {
 	g := newGroup(t, memberCount)
 	g.start(g.names...)
 	g.commit("first")
@@ -172,72 +159,8 @@ func (g *testGroup) getOthers(name string) []string {
 	return slices.DeleteFunc(slices.Clone(g.names), func(other string) bool { return other == name })
 }
 
-func listenOnLoopback(t testing.TB) net.Listener {
-	listener, err := net.Listen("tcp", porttest.ReserveAddress(t))
-	require.NoError(t, err)
-	return listener
-}
-
-// pipeListener has no socket, whose Accept would keep the clock of a synctest bubble from advancing.
-type pipeListener struct {
-	accepted  chan net.Conn
-	closed    chan struct{}
-	closeOnce sync.Once
-}
-
-// newSimulatedGroup is newGroup for a synctest bubble, in which no stall of the machine can cause a timeout.
-func newSimulatedGroup(t testing.TB, memberCount int) *testGroup {
-	g := newGroup(t, memberCount)
-	g.listen = func(testing.TB) net.Listener {
-		return &pipeListener{accepted: make(chan net.Conn), closed: make(chan struct{})}
-	}
-	return g
-}
-
-// startSimulatedGroup is startGroup for a synctest bubble.
-func startSimulatedGroup(t testing.TB, memberCount int) *testGroup {
-	g := newSimulatedGroup(t, memberCount)
-	g.start(g.names...)
-	g.commit("first")
-	g.waitForConvergence()
-	return g
-}
-
-func dialListener(ctx context.Context, listener net.Listener) (net.Conn, error) {
-	pipes, isSimulated := listener.(*pipeListener)
-	if !isSimulated {
-		return new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
-	}
-	dialed, accepted := net.Pipe()
-	go func() {
-		select {
-		case pipes.accepted <- accepted:
-		case <-pipes.closed:
-			accepted.Close()
-		}
-	}()
-	return dialed, nil
-}
-
-func (l *pipeListener) Accept() (net.Conn, error) {
-	select {
-	case stream := <-l.accepted:
-		return stream, nil
-	case <-l.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (l *pipeListener) Close() error {
-	l.closeOnce.Do(func() { close(l.closed) })
-	return nil
-}
-
-func (*pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
-
 func (g *testGroup) createConfig(name string) Config {
-	listener := g.listen(g.t)
-	g.t.Cleanup(func() { listener.Close() })
+	listener := porttest.OpenListener(g.t)
 	var locations []model.MetaMember
 	for _, member := range g.names {
 		locations = append(locations, g.getLocation(member))
@@ -275,7 +198,7 @@ func (g *testGroup) dialAddress(ctx context.Context, source, target, address str
 	if process.Member == nil || process.ctx.Err() != nil || g.isolated[source] || g.isolated[target] {
 		return nil, fmt.Errorf("%s cannot reach %s", source, target)
 	}
-	stream, err := dialListener(ctx, process.config.Listener)
+	stream, err := sockettest.Dial(ctx, process.config.Listener.Addr().String())
 	if err == nil {
 		g.streams[[2]string{source, target}] = append(g.streams[[2]string{source, target}], stream)
 	}

@@ -9,12 +9,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 func TestIncident49IntactDisksServeAfterAStartOnEmptyDirectories(t *testing.T) {
 	t.Parallel()
 	for emptyCount := 1; emptyCount <= 3; emptyCount++ {
-		t.Run(fmt.Sprint(emptyCount), func(t *testing.T) {
+		runParallelSubtest(t, fmt.Sprint(emptyCount), func(t *testing.T) {
 			g := startWithStaleMember(t)
 			intact := maps.Clone(g.disks)
 			for _, name := range g.names[:emptyCount] {
@@ -41,7 +43,7 @@ func TestIncident49IntactDisksServeAfterAStartOnEmptyDirectories(t *testing.T) {
 func TestIncident49IntactDiskNeverJoinsAGroupCreatedOnEmptyDirectories(t *testing.T) {
 	t.Parallel()
 	for name, intactNames := range map[string][]string{"one intact": {"m0"}, "two intact": {"m0", "m2"}} {
-		t.Run(name, func(t *testing.T) {
+		runParallelSubtest(t, name, func(t *testing.T) {
 			g := startWithStaleMember(t)
 			intact := maps.Clone(g.disks)
 			for _, name := range g.names {
@@ -75,6 +77,11 @@ func TestIncident49IntactDiskNeverJoinsAGroupCreatedOnEmptyDirectories(t *testin
 }
 
 func TestIncident50CopyOfAMemberIsRefusedAndEvictsNobody(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testIncident50CopyOfAMemberIsRefusedAndEvictsNobody)
+}
+
+func testIncident50CopyOfAMemberIsRefusedAndEvictsNobody(t *testing.T) {
 	g := startGroup(t, 3)
 	g.waitForRecordedRuns()
 	original := g.getProcess("m0")
@@ -98,6 +105,11 @@ func TestIncident50CopyOfAMemberIsRefusedAndEvictsNobody(t *testing.T) {
 }
 
 func TestIncident50CopyThatOnlyOnePeerDialsDoesNotJoin(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testIncident50CopyThatOnlyOnePeerDialsDoesNotJoin)
+}
+
+func testIncident50CopyThatOnlyOnePeerDialsDoesNotJoin(t *testing.T) {
 	g := startGroup(t, 3)
 	g.waitForRecordedRuns()
 	g.kill("m2")
@@ -117,6 +129,11 @@ func TestIncident50CopyThatOnlyOnePeerDialsDoesNotJoin(t *testing.T) {
 }
 
 func TestIncident47OrderOfMembersIsNoIdentity(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testIncident47OrderOfMembersIsNoIdentity)
+}
+
+func testIncident47OrderOfMembersIsNoIdentity(t *testing.T) {
 	g := startWithStaleMember(t)
 	for index, name := range g.names {
 		config := g.createConfig(name)
@@ -128,6 +145,11 @@ func TestIncident47OrderOfMembersIsNoIdentity(t *testing.T) {
 }
 
 func TestIncident47IntactMemberIgnoresTheListOfItsFile(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testIncident47IntactMemberIgnoresTheListOfItsFile)
+}
+
+func testIncident47IntactMemberIgnoresTheListOfItsFile(t *testing.T) {
 	g := startWithStaleMember(t)
 	config := g.createConfig("m0")
 	config.Members = []string{"m0"}
@@ -140,6 +162,11 @@ func TestIncident47IntactMemberIgnoresTheListOfItsFile(t *testing.T) {
 
 // The previous release grew a group by a restart with a longer list.
 func TestIncident47LongerListGivesAStaleMemberNoQuorum(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testIncident47LongerListGivesAStaleMemberNoQuorum)
+}
+
+func testIncident47LongerListGivesAStaleMemberNoQuorum(t *testing.T) {
 	g := startWithStaleMember(t)
 	for _, name := range []string{"m3", "m4"} {
 		g.names, g.disks[name] = append(g.names, name), newDisk()
@@ -157,7 +184,7 @@ func TestIncident47LongerListGivesAStaleMemberNoQuorum(t *testing.T) {
 func TestIncident47WipedMemberWithAnotherListIsRefusedUntilItIsCorrected(t *testing.T) {
 	t.Parallel()
 	for name, members := range map[string][]string{"five names": {"m0", "m1", "m2", "m3", "m4"}, "another name": {"m0", "m1", "m9"}} {
-		t.Run(name, func(t *testing.T) {
+		runParallelSubtest(t, name, func(t *testing.T) {
 			g := startWithStaleMember(t)
 			g.disks["m0"].Wipe()
 			config := g.createConfig("m0")

@@ -6,10 +6,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 // smallPacketStream stalls like a TCP connection at its first write above an MTU, while isLimited returns true.
@@ -28,7 +29,7 @@ func (s *smallPacketStream) Write(data []byte) (int, error) {
 
 // startGroupWithMTUFault returns a group, and the name of the member whose links lose large packets.
 func startGroupWithMTUFault(t *testing.T) (*testGroup, *atomic.Value) {
-	g, limited := newSimulatedGroup(t, 3), new(atomic.Value)
+	g, limited := newGroup(t, 3), new(atomic.Value)
 	for _, name := range g.names {
 		config := g.createConfig(name)
 		dial := config.Dial
@@ -47,7 +48,8 @@ func startGroupWithMTUFault(t *testing.T) (*testGroup, *atomic.Value) {
 }
 
 func TestLeaderThatLosesLargePacketsHandsOver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g, limited := startGroupWithMTUFault(t)
 		leader, term := g.waitForLeader()
 		limited.Store(leader.config.Name)
@@ -59,7 +61,8 @@ func TestLeaderThatLosesLargePacketsHandsOver(t *testing.T) {
 }
 
 func TestFollowerThatLosesLargePacketsEndsNoLeadership(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g, limited := startGroupWithMTUFault(t)
 		leader, term := g.waitForLeader()
 		limited.Store(g.getOthers(leader.config.Name)[0])

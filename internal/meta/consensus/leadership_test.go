@@ -3,17 +3,18 @@ package consensus
 import (
 	"context"
 	"net"
-	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 // delayedLinks controls the streams that one member dials.
 type delayedLinks struct {
 	// responseGate holds responses that have arrived, while it is locked.
-	responseGate  sync.RWMutex
+	responseGate  channelMutex
 	heldCount     atomic.Int64
 	dropsRequests atomic.Bool
 }
@@ -26,8 +27,8 @@ type delayedStream struct {
 func (s delayedStream) Read(buffer []byte) (int, error) {
 	length, err := s.Conn.Read(buffer)
 	s.links.heldCount.Add(1)
-	s.links.responseGate.RLock()
-	defer s.links.responseGate.RUnlock()
+	s.links.responseGate.Lock()
+	defer s.links.responseGate.Unlock()
 	s.links.heldCount.Add(-1)
 	return length, err
 }
@@ -41,6 +42,10 @@ func (s delayedStream) Write(data []byte) (int, error) {
 
 func TestResponsesInFlightDoNotConfirmLeadership(t *testing.T) {
 	t.Parallel()
+	sockettest.Run(t, testResponsesInFlightDoNotConfirmLeadership)
+}
+
+func testResponsesInFlightDoNotConfirmLeadership(t *testing.T) {
 	g := newGroup(t, 3)
 	linksByName := map[string]*delayedLinks{}
 	for _, name := range g.names {
@@ -75,11 +80,10 @@ func TestResponsesInFlightDoNotConfirmLeadership(t *testing.T) {
 	require.False(t, <-results)
 }
 
-// The test runs in simulated time, since a stall of heartbeatTimeout ends the term. That time stops while a goroutine
-// waits for writeMutex, so the test hangs if a confirmation needs the disk.
 func TestConfirmLeadershipDoesNotWaitForADisk(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
-		g := startSimulatedGroup(t, 3)
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
+		g := startGroup(t, 3)
 		leader, term := g.waitForLeader()
 		for _, process := range g.getProcesses() {
 			process.log.writeMutex.Lock()

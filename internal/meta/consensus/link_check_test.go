@@ -8,9 +8,16 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 func TestLinkCheckFindsFollowersThatCannotDialEachOther(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testLinkCheckFindsFollowersThatCannotDialEachOther)
+}
+
+func testLinkCheckFindsFollowersThatCannotDialEachOther(t *testing.T) {
 	g := newGroup(t, 3)
 	var cutLink atomic.Value
 	for _, name := range g.names {

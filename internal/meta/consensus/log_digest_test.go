@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/testing/propertytest"
 )
 
@@ -52,6 +53,11 @@ func (g *testGroup) waitForStoredFork() {
 }
 
 func TestEqualLastEntriesHideNoFork(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testEqualLastEntriesHideNoFork)
+}
+
+func testEqualLastEntriesHideNoFork(t *testing.T) {
 	g := createForkedDisks(t, "m0", "m1", "m2")
 	g.start("m0", "m1")
 	g.commit("without the intact member")
@@ -62,6 +68,11 @@ func TestEqualLastEntriesHideNoFork(t *testing.T) {
 
 // Without stamps, only the digest shows the difference in a handshake.
 func TestEqualLastEntriesWithoutStampsHideNoFork(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testEqualLastEntriesWithoutStampsHideNoFork)
+}
+
+func testEqualLastEntriesWithoutStampsHideNoFork(t *testing.T) {
 	g := createForkedDisks(t, "m0", "m1", "m2")
 	startWithoutStamps := func(name string) {
 		config := g.createConfig(name)
@@ -77,6 +88,11 @@ func TestEqualLastEntriesWithoutStampsHideNoFork(t *testing.T) {
 }
 
 func TestRebuildSupersedesAForkWithEqualLastEntries(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testRebuildSupersedesAForkWithEqualLastEntries)
+}
+
+func testRebuildSupersedesAForkWithEqualLastEntries(t *testing.T) {
 	g := createForkedDisks(t, "m0", "m1", "m2")
 	g.start("m0", "m1")
 	waitUntil(t, "the rebuild is committed", g.commitUnappliedRebuild)
@@ -87,6 +103,11 @@ func TestRebuildSupersedesAForkWithEqualLastEntries(t *testing.T) {
 
 // No handshake compares the differing commands, since no member has saved their commit when the first leader is elected.
 func TestAppendFindsAForkBeforeItsPreviousEntry(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testAppendFindsAForkBeforeItsPreviousEntry)
+}
+
+func testAppendFindsAForkBeforeItsPreviousEntry(t *testing.T) {
 	g := createForkedDisks(t)
 	g.start("m0", "m1")
 	g.commit("without the intact member")

@@ -34,7 +34,7 @@ type logStore struct {
 	appendSequence atomic.Uint64
 
 	// writeMutex serializes changes. It guards base, olderEnd, file and frames.
-	writeMutex sync.Mutex
+	writeMutex channelMutex
 	// olderEnd bounds the position at which the log would end if its file were one from before this run: the later of
 	// the log's end at the start and the newest snapshot.
 	olderEnd position

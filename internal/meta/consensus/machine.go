@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 
 	"github.com/hashicorp/raft"
@@ -65,7 +64,7 @@ type machineAdapter struct {
 	// configuration is the last one that this run has applied from the log, or nil.
 	configuration atomic.Pointer[configuration]
 
-	mutex      sync.Mutex
+	mutex      channelMutex
 	machine    StateMachine
 	restoreErr error
 	// isReplaying is set while a restarted library repeats entries that the state machine already reflects.

@@ -7,11 +7,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 )
 
 func TestProposalsAreAppliedInOrderOnEveryMember(t *testing.T) {
+	t.Parallel()
 	for _, memberCount := range []int{1, 3, 5} {
-		t.Run(fmt.Sprint(memberCount), func(t *testing.T) {
+		runParallelSubtest(t, fmt.Sprint(memberCount), func(t *testing.T) {
 			g := startGroup(t, memberCount)
 			for attempt := 1; !g.verifyProposalOrder(); attempt++ {
 				require.Less(t, attempt, 3, "the leadership was disturbed during each attempt")
@@ -49,6 +52,11 @@ func (g *testGroup) verifyProposalOrder() bool {
 }
 
 func TestLargeCommandsAreReplicated(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testLargeCommandsAreReplicated)
+}
+
+func testLargeCommandsAreReplicated(t *testing.T) {
 	g := startGroup(t, 3)
 	g.kill("m2")
 	g.commit(strings.Repeat("a", fragmentSize))
@@ -58,10 +66,10 @@ func TestLargeCommandsAreReplicated(t *testing.T) {
 	require.Equal(t, 3, len(g.getHistory()))
 }
 
-// The test runs in simulated time, since the race detector can take over waitTimeout to copy the state on a busy machine.
 func TestLargeLogTriggersASnapshot(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
-		g := startSimulatedGroup(t, 1)
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
+		g := startGroup(t, 1)
 		for index := range minSnapshotLogSize / copyCount >> 20 {
 			g.commit(fmt.Sprint(index, strings.Repeat("a", 1<<20)))
 		}
@@ -78,6 +86,11 @@ func TestLargeLogTriggersASnapshot(t *testing.T) {
 }
 
 func TestAnyMajorityRestartsWithoutAnOperator(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testAnyMajorityRestartsWithoutAnOperator)
+}
+
+func testAnyMajorityRestartsWithoutAnOperator(t *testing.T) {
 	g := startGroup(t, 3)
 	g.kill(g.names...)
 	for _, absent := range g.names {
@@ -90,6 +103,11 @@ func TestAnyMajorityRestartsWithoutAnOperator(t *testing.T) {
 }
 
 func TestStopHandsOverLeadership(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testStopHandsOverLeadership)
+}
+
+func testStopHandsOverLeadership(t *testing.T) {
 	g := startGroup(t, 3)
 	leader, term := g.waitForLeader()
 	require.NoError(t, leader.Stop())
@@ -101,6 +119,11 @@ func TestStopHandsOverLeadership(t *testing.T) {
 }
 
 func TestIsolatedLeaderIsNotConfirmedAndLosesItsProposals(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testIsolatedLeaderIsNotConfirmedAndLosesItsProposals)
+}
+
+func testIsolatedLeaderIsNotConfirmedAndLosesItsProposals(t *testing.T) {
 	g := startGroup(t, 3)
 	leader, term := g.waitForLeader()
 	g.setIsolated(leader.config.Name, true)
@@ -114,6 +137,11 @@ func TestIsolatedLeaderIsNotConfirmedAndLosesItsProposals(t *testing.T) {
 }
 
 func TestProposalOfAnEndedTermIsNotAppliedInALaterTerm(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testProposalOfAnEndedTermIsNotAppliedInALaterTerm)
+}
+
+func testProposalOfAnEndedTermIsNotAppliedInALaterTerm(t *testing.T) {
 	g := startGroup(t, 1)
 	leader, term := g.waitForLeader()
 	leader.Member.machine.active.Load().cancel(errProposalOverflow)
@@ -126,6 +154,11 @@ func TestProposalOfAnEndedTermIsNotAppliedInALaterTerm(t *testing.T) {
 }
 
 func TestProposalOverflowEndsTheTermWithoutAGap(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testProposalOverflowEndsTheTermWithoutAGap)
+}
+
+func testProposalOverflowEndsTheTermWithoutAGap(t *testing.T) {
 	g := startGroup(t, 1)
 	leader, term := g.waitForLeader()
 	expected := g.getHistory()
@@ -157,6 +190,11 @@ func (g *testGroup) compactPast(name string) {
 }
 
 func TestLaggingMemberCatchesUpFromASnapshot(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testLaggingMemberCatchesUpFromASnapshot)
+}
+
+func testLaggingMemberCatchesUpFromASnapshot(t *testing.T) {
 	g := startGroup(t, 3)
 	g.kill("m2")
 	g.compactPast("m2")
@@ -170,6 +208,11 @@ func TestLaggingMemberCatchesUpFromASnapshot(t *testing.T) {
 }
 
 func TestSnapshotReplacesALongerDivergentLog(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testSnapshotReplacesALongerDivergentLog)
+}
+
+func testSnapshotReplacesALongerDivergentLog(t *testing.T) {
 	g := startGroup(t, 3)
 	leader, term := g.waitForLeader()
 	g.setIsolated(leader.config.Name, true)
@@ -184,6 +227,11 @@ func TestSnapshotReplacesALongerDivergentLog(t *testing.T) {
 }
 
 func TestStartRefusesInvalidConfigAndForeignDirectory(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testStartRefusesInvalidConfigAndForeignDirectory)
+}
+
+func testStartRefusesInvalidConfigAndForeignDirectory(t *testing.T) {
 	g := startGroup(t, 3)
 	g.kill(g.names...)
 	for expected, change := range map[string]func(*Config){

@@ -21,14 +21,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/platform/sleep"
 )
 
 const testReplaceAfter = time.Minute
 
-// startChangeableGroup is startSimulatedGroup for a group whose members may change.
+// startChangeableGroup is startGroup for a group whose members may change.
 func startChangeableGroup(t *testing.T, memberCount int) *testGroup {
-	g := newSimulatedGroup(t, memberCount)
+	g := newGroup(t, memberCount)
 	g.replaceAfter = testReplaceAfter
 	g.start(g.names...)
 	g.commit("first")
@@ -116,8 +117,9 @@ func (g *testGroup) requireNoLeaderFor(duration time.Duration) {
 }
 
 func TestEveryFounderCanBeReplaced(t *testing.T) {
+	t.Parallel()
 	for _, founderCount := range []int{1, 3} {
-		runInSerialBubble(t, func(t *testing.T) {
+		sockettest.Run(t, func(t *testing.T) {
 			g := startChangeableGroup(t, founderCount)
 			founders := g.names
 			g.addMembers("m3", "m4", "m5")
@@ -135,7 +137,8 @@ func TestEveryFounderCanBeReplaced(t *testing.T) {
 }
 
 func TestNewMemberLearnsTheConfigurationFromASnapshot(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := startChangeableGroup(t, 3)
 		g.kill("m2")
 		g.addMembers("m3", "m4")
@@ -155,7 +158,8 @@ func TestNewMemberLearnsTheConfigurationFromASnapshot(t *testing.T) {
 }
 
 func TestChangeThatWouldLoseTheQuorumIsRefused(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := startChangeableGroup(t, 3)
 		leader := g.commit("before the failure")
 		others := g.getOthers(leader)
@@ -172,8 +176,9 @@ func TestChangeThatWouldLoseTheQuorumIsRefused(t *testing.T) {
 }
 
 func TestMembersChangeOnlyIfTheStateMachinePermitsIt(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
-		g := startSimulatedGroup(t, 5)
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
+		g := startGroup(t, 5)
 		require.ErrorContains(t, g.removeMember("m0"), "permits no change")
 		g.kill("m0", "m1")
 		g.disks["m0"].Wipe()
@@ -184,7 +189,8 @@ func TestMembersChangeOnlyIfTheStateMachinePermitsIt(t *testing.T) {
 }
 
 func TestWipedMemberBecomesANewServerWhileAnotherIsDown(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := startChangeableGroup(t, 5)
 		g.kill("m0", "m1")
 		g.disks["m0"].Wipe()
@@ -197,7 +203,8 @@ func TestWipedMemberBecomesANewServerWhileAnotherIsDown(t *testing.T) {
 }
 
 func TestLostDiskNeverVotesUnderItsFormerID(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := startChangeableGroup(t, 3)
 		g.startNewMember("m3")
 		g.admit("m3", true)
@@ -212,7 +219,8 @@ func TestLostDiskNeverVotesUnderItsFormerID(t *testing.T) {
 
 // The first disk of m0 lacks an entry that only its successor and m1 hold, and m2 counts that successor as a voter.
 func TestFormerDiskDoesNotVoteForItsSuccessor(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := startChangeableGroup(t, 3)
 		g.startNewMember("m3")
 		g.admit("m3", true)
@@ -236,7 +244,8 @@ func TestFormerDiskDoesNotVoteForItsSuccessor(t *testing.T) {
 }
 
 func TestRemovedMemberThatReturnsChangesNothing(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := startChangeableGroup(t, 3)
 		g.kill("m0")
 		g.addMembers("m3")
@@ -258,7 +267,8 @@ func TestRemovedMemberThatReturnsChangesNothing(t *testing.T) {
 }
 
 func TestImageOfAnAddedMemberIsStale(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := startChangeableGroup(t, 3)
 		g.addMembers("m3")
 		require.NoError(t, g.removeMember("m0"))
@@ -280,7 +290,8 @@ func TestImageOfAnAddedMemberIsStale(t *testing.T) {
 }
 
 func TestStandbyReplacesOneDeadVoterAtATime(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := startChangeableGroup(t, 3)
 		g.startNewMember("m3")
 		g.admit("m3", true)
@@ -299,7 +310,8 @@ func TestStandbyReplacesOneDeadVoterAtATime(t *testing.T) {
 }
 
 func TestRepeatedAdditionDoesNotDemoteTheSubstituteOfADeadVoter(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := startChangeableGroup(t, 3)
 		g.kill("m0")
 		time.Sleep(2 * testReplaceAfter)
@@ -317,7 +329,8 @@ func TestRepeatedAdditionDoesNotDemoteTheSubstituteOfADeadVoter(t *testing.T) {
 }
 
 func TestStandbyConfirmsNoLeadership(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := startChangeableGroup(t, 3)
 		for _, name := range []string{"m3", "m4"} {
 			g.startNewMember(name)
@@ -341,9 +354,10 @@ func TestReplacementPrefersTheZoneWithoutAVoter(t *testing.T) {
 }
 
 func TestMemberMovesWithItsDiskOrWithoutAndWhileItsOriginalRuns(t *testing.T) {
+	t.Parallel()
 	for _, isCopied := range []bool{false, true} {
 		for _, keepsOriginal := range []bool{false, true} {
-			runInSerialBubble(t, func(t *testing.T) {
+			sockettest.Run(t, func(t *testing.T) {
 				g := startChangeableGroup(t, 3)
 				name := g.commit("before the move")
 				files, original := g.readDirectory(name), g.getProcess(name)
@@ -375,7 +389,8 @@ func TestMemberMovesWithItsDiskOrWithoutAndWhileItsOriginalRuns(t *testing.T) {
 }
 
 func TestMemberMovesWithAnOldImageWhileItsOriginalLeads(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := startChangeableGroup(t, 3)
 		g.admit("m0", true)
 		g.admit("m0", false) // The configuration is stored now.
@@ -408,7 +423,8 @@ func TestMemberMovesWithAnOldImageWhileItsOriginalLeads(t *testing.T) {
 }
 
 func TestMajorityReturnsAtOtherAddresses(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := startChangeableGroup(t, 3)
 		g.admit("m0", true)
 		g.admit("m0", false) // The configuration is stored now.
@@ -435,7 +451,8 @@ func TestMajorityReturnsAtOtherAddresses(t *testing.T) {
 }
 
 func TestMajorityMovesWhileItsImagesAnswerAtTheStoredAddresses(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := startChangeableGroup(t, 3)
 		g.admit("m0", true)
 		g.admit("m0", false) // The configuration is stored now.
@@ -471,7 +488,8 @@ func TestMajorityMovesWhileItsImagesAnswerAtTheStoredAddresses(t *testing.T) {
 }
 
 func TestCopyAtTheListedAddressNeverReplacesAServerThatHasAnswered(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := startChangeableGroup(t, 3)
 		g.admit("m0", true)
 		g.admit("m0", false) // The configuration is stored now.
@@ -495,7 +513,8 @@ func TestCopyAtTheListedAddressNeverReplacesAServerThatHasAnswered(t *testing.T)
 
 // The second group that it founds leaves the first unchanged. TestRemovedFounderLeadsNoCommandOrNode checks that nothing uses it.
 func TestRemovedFounderRestartsOnAnEmptyDirectory(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := startChangeableGroup(t, 1)
 		g.addMembers("m1")
 		require.NoError(t, g.removeMember("m0"))
@@ -515,7 +534,8 @@ func TestRemovedFounderRestartsOnAnEmptyDirectory(t *testing.T) {
 }
 
 func TestCloneNeverDialsTheStoredAddresses(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := startChangeableGroup(t, 3)
 		g.addMembers("m3", "m4")
 		g.commit("before the clone")
@@ -546,7 +566,8 @@ func TestCloneNeverDialsTheStoredAddresses(t *testing.T) {
 
 // The leader dies after only the new voter has stored its promotion, which that made committed.
 func TestVoterElectsACandidateWhosePromotionItLacks(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := startChangeableGroup(t, 3)
 		leader := g.commit("with three voters")
 		others := g.getOthers(leader)
@@ -568,7 +589,8 @@ func TestVoterElectsACandidateWhosePromotionItLacks(t *testing.T) {
 }
 
 func TestSoleVoterBelowItsFloorDoesNotVoteForItself(t *testing.T) {
-	runInSerialBubble(t, func(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, func(t *testing.T) {
 		g := startChangeableGroup(t, 1)
 		process := g.getProcess("m0")
 		require.NoError(t, process.state.update(func(state *memberState) { state.Floor = position{Term: 100, Index: 100} }))
@@ -581,11 +603,12 @@ func TestSoleVoterBelowItsFloorDoesNotVoteForItself(t *testing.T) {
 
 // The group's machines assert that no term has two leaders, and that no applied command is lost or changed.
 func TestFaultAtEachStepOfAReplacementLosesNothing(t *testing.T) {
+	t.Parallel()
 	const stepCount = 6 // Three addresses, the addition, the promotion and the removal.
 	for step := range stepCount {
 		for seed := range uint64(*membershipSeedCount) {
 			t.Run(fmt.Sprint(step, "/", seed), func(t *testing.T) {
-				runInSerialBubble(t, func(t *testing.T) {
+				sockettest.Run(t, func(t *testing.T) {
 					g, random := startChangeableGroup(t, 3), rand.New(rand.NewPCG(seed, uint64(step)))
 					g.changes = make(chan struct{}, stepCount)
 					g.startNewMember("m3")

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
@@ -180,11 +181,11 @@ func (g *testGroup) hasLogged(name, pattern string) bool {
 // The machines assert that no member applies a command in place of a committed one.
 func TestIncident45MistakesOnMembersLoseNothingAndCanBeUndone(t *testing.T) {
 	t.Parallel()
-	aged := createAgedGroup(t)
-	for description, mistake := range listMistakes(aged, createAgedGroup(t)) {
+	var aged, other agedGroup
+	sockettest.Run(t, func(t *testing.T) { aged, other = createAgedGroup(t), createAgedGroup(t) })
+	for description, mistake := range listMistakes(aged, other) {
 		for _, affected := range [][]string{{"m0"}, {"m0", "m1"}} {
-			t.Run(fmt.Sprint(description, affected), func(t *testing.T) {
-				t.Parallel()
+			runParallelSubtest(t, fmt.Sprint(description, affected), func(t *testing.T) {
 				g := newGroup(t, 3)
 				g.history = slices.Clone(aged.history)
 				for _, name := range g.names {
@@ -231,6 +232,11 @@ func TestIncident45MistakesOnMembersLoseNothingAndCanBeUndone(t *testing.T) {
 }
 
 func TestUnrelatedFilesAreIgnoredAndKept(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testUnrelatedFilesAreIgnoredAndKept)
+}
+
+func testUnrelatedFilesAreIgnoredAndKept(t *testing.T) {
 	g := startWithStaleMember(t)
 	unrelated := []string{"notes.txt", "lost+found/1", "raft/log.bak", "raft/state~", "raft/old/log"}
 	for _, name := range g.names {
@@ -250,6 +256,11 @@ func TestUnrelatedFilesAreIgnoredAndKept(t *testing.T) {
 }
 
 func TestRestoredMajorityGivesWayToTheMoreRecentLog(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testRestoredMajorityGivesWayToTheMoreRecentLog)
+}
+
+func testRestoredMajorityGivesWayToTheMoreRecentLog(t *testing.T) {
 	g := startGroup(t, 3)
 	g.waitForRecordedRuns()
 	images := g.readDirectories()
@@ -268,6 +279,11 @@ func TestRestoredMajorityGivesWayToTheMoreRecentLog(t *testing.T) {
 
 // The election in TestRestoredMajorityGivesWayToTheMoreRecentLog can have the right result by chance.
 func TestStartedMemberWithAnOlderLogDoesNotCampaignAtFirst(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testStartedMemberWithAnOlderLogDoesNotCampaignAtFirst)
+}
+
+func testStartedMemberWithAnOlderLogDoesNotCampaignAtFirst(t *testing.T) {
 	g := startGroup(t, 1)
 	g.commit("first")
 	process := g.getProcess("m0")

@@ -12,6 +12,7 @@ import (
 	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
@@ -71,7 +72,7 @@ func TestMemberThatLostAnEntryDoesNotElectAMemberThatLacksIt(t *testing.T) {
 		"snapshot headers": {needsLostEntries, destroy(snapshotFileName, 0)},
 		"snapshot missing": {needsLostEntries, remove(snapshotFileName)},
 	} {
-		t.Run(name, func(t *testing.T) {
+		runParallelSubtest(t, name, func(t *testing.T) {
 			g := startWithStaleMember(t)
 			test.damage(t, g.disks["m0"])
 			g.start("m0", "m2")
@@ -89,6 +90,11 @@ func TestMemberThatLostAnEntryDoesNotElectAMemberThatLacksIt(t *testing.T) {
 }
 
 func TestDamagedMemberVotesForAMemberThatHasItsEntries(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testDamagedMemberVotesForAMemberThatHasItsEntries)
+}
+
+func testDamagedMemberVotesForAMemberThatHasItsEntries(t *testing.T) {
 	g := startWithStaleMember(t)
 	destroySectors(t, g.disks["m0"].FS(), snapshotFileName, frameSectorOffset, copyCount)
 	g.start("m0", "m1")
@@ -97,6 +103,11 @@ func TestDamagedMemberVotesForAMemberThatHasItsEntries(t *testing.T) {
 }
 
 func TestDamagedSoleMemberDoesNotLead(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testDamagedSoleMemberDoesNotLead)
+}
+
+func testDamagedSoleMemberDoesNotLead(t *testing.T) {
 	g := startGroup(t, 1)
 	g.kill("m0")
 	destroySectors(t, g.disks["m0"].FS(), logFileName, -copyCount, copyCount)
@@ -107,6 +118,11 @@ func TestDamagedSoleMemberDoesNotLead(t *testing.T) {
 }
 
 func TestRestoredDiskIsDetectedByAPeer(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testRestoredDiskIsDetectedByAPeer)
+}
+
+func testRestoredDiskIsDetectedByAPeer(t *testing.T) {
 	g := startGroup(t, 3)
 	g.kill("m0")
 	image := g.disks["m0"].Snapshot()
@@ -145,6 +161,11 @@ func restoreUnknownToStaleMember(t *testing.T) *testGroup {
 }
 
 func TestRestoredDiskIsDeclaredByTheOperator(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testRestoredDiskIsDeclaredByTheOperator)
+}
+
+func testRestoredDiskIsDeclaredByTheOperator(t *testing.T) {
 	g := restoreUnknownToStaleMember(t)
 	config := g.createConfig("m0")
 	config.Restored = true
@@ -158,6 +179,11 @@ func TestRestoredDiskIsDeclaredByTheOperator(t *testing.T) {
 }
 
 func TestLateContradictionStopsTheMember(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testLateContradictionStopsTheMember)
+}
+
+func testLateContradictionStopsTheMember(t *testing.T) {
 	g := restoreUnknownToStaleMember(t)
 	clear(g.leaders) // no running member can detect this rollback, so the group repeats a term
 	g.start("m0", "m2")
@@ -170,6 +196,11 @@ func TestLateContradictionStopsTheMember(t *testing.T) {
 }
 
 func TestTwoWipedMembersNeverFormAGroup(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testTwoWipedMembersNeverFormAGroup)
+}
+
+func testTwoWipedMembersNeverFormAGroup(t *testing.T) {
 	g := startGroup(t, 3)
 	g.kill(g.names...)
 	g.disks["m0"].Wipe()
@@ -189,6 +220,11 @@ func TestTwoWipedMembersNeverFormAGroup(t *testing.T) {
 }
 
 func TestTwoWipedMembersOfFiveRecover(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testTwoWipedMembersOfFiveRecover)
+}
+
+func testTwoWipedMembersOfFiveRecover(t *testing.T) {
 	g := startGroup(t, 5)
 	g.kill("m0", "m1")
 	g.disks["m0"].Wipe()
@@ -201,6 +237,11 @@ func TestTwoWipedMembersOfFiveRecover(t *testing.T) {
 }
 
 func TestWipedMemberVotesNeitherAgainNorBeforeItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testWipedMemberVotesNeitherAgainNorBeforeItHasCaughtUp)
+}
+
+func testWipedMemberVotesNeitherAgainNorBeforeItHasCaughtUp(t *testing.T) {
 	g := startGroup(t, 3)
 	leader, term := g.waitForLeader()
 	wiped := g.getOthers(leader.config.Name)[0]
@@ -229,6 +270,11 @@ func TestWipedMemberVotesNeitherAgainNorBeforeItHasCaughtUp(t *testing.T) {
 }
 
 func TestLeaderReplacesItsDamagedSnapshot(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testLeaderReplacesItsDamagedSnapshot)
+}
+
+func testLeaderReplacesItsDamagedSnapshot(t *testing.T) {
 	g := startGroup(t, 3)
 	g.kill("m2")
 	g.compactPast("m2")
@@ -241,6 +287,11 @@ func TestLeaderReplacesItsDamagedSnapshot(t *testing.T) {
 }
 
 func TestDiskFailureStopsTheMember(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testDiskFailureStopsTheMember)
+}
+
+func testDiskFailureStopsTheMember(t *testing.T) {
 	g := startGroup(t, 3)
 	leader, term := g.waitForLeader()
 	g.disks[leader.config.Name].FailSync(1)
@@ -255,8 +306,7 @@ func TestDiskFailureStopsTheMember(t *testing.T) {
 func TestGroupFormsAfterAPowerCutAtAnyStepOfItsCreation(t *testing.T) {
 	t.Parallel()
 	for step := 1; step <= 36; step++ {
-		t.Run(fmt.Sprint(step), func(t *testing.T) {
-			t.Parallel()
+		runParallelSubtest(t, fmt.Sprint(step), func(t *testing.T) {
 			g := newGroup(t, 3)
 			g.disks["m0"].FailFromMutation(step)
 			g.start(g.names...)
@@ -276,7 +326,7 @@ func TestGroupFormsAfterAPowerCutAtAnyStepOfItsCreation(t *testing.T) {
 func TestRandomFaultsUnderLoadLoseNothing(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		runParallelSubtest(t, fmt.Sprint(seed), func(t *testing.T) {
 			g := startGroup(t, 3+2*int(seed%2))
 			random := rand.New(rand.NewPCG(seed, 0))
 			for round := range 10 {

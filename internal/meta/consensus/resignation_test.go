@@ -8,18 +8,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/network/sockettest"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 )
 
 // stallingFS blocks each sync of a file while gate is locked.
 type stallingFS struct {
 	vfs.FS
-	gate *sync.RWMutex
+	gate *channelMutex
 }
 
 type stallingFile struct {
 	vfs.File
-	gate *sync.RWMutex
+	gate *channelMutex
 }
 
 func (s stallingFS) Open(name string) (vfs.File, error) {
@@ -31,18 +32,17 @@ func (s stallingFS) Open(name string) (vfs.File, error) {
 }
 
 func (f stallingFile) Sync() error {
-	f.gate.RLock()
-	defer f.gate.RUnlock()
+	f.gate.Lock()
+	defer f.gate.Unlock()
 	return f.File.Sync()
 }
 
 // startGroupWithStalledLeader returns a group whose leader cannot complete an append until endStall.
 func startGroupWithStalledLeader(t *testing.T) (g *testGroup, leader testProcess, term uint64, endStall func()) {
-	t.Parallel()
-	g, gates := newGroup(t, 3), map[string]*sync.RWMutex{}
+	g, gates := newGroup(t, 3), map[string]*channelMutex{}
 	for _, name := range g.names {
 		config := g.createConfig(name)
-		gates[name] = new(sync.RWMutex)
+		gates[name] = new(channelMutex)
 		config.FS = stallingFS{config.FS, gates[name]}
 		g.startWithConfig(config)
 	}
@@ -63,6 +63,11 @@ func (g *testGroup) waitForTermAfter(term uint64) {
 }
 
 func TestLeaderWithAStalledDiskResigns(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testLeaderWithAStalledDiskResigns)
+}
+
+func testLeaderWithAStalledDiskResigns(t *testing.T) {
 	g, leader, term, endStall := startGroupWithStalledLeader(t)
 	g.waitForTermAfter(term)
 	require.NotEqual(t, leader.config.Name, g.commit("during the stall"))
@@ -75,7 +80,7 @@ func TestLeaderWithAStalledDiskResigns(t *testing.T) {
 func TestLeaderThatIsDeposedDuringADiskStallEndsItsLeadership(t *testing.T) {
 	t.Parallel()
 	for name, staysIsolated := range map[string]bool{"reconnected": false, "isolated": true} {
-		t.Run(name, func(t *testing.T) {
+		runParallelSubtest(t, name, func(t *testing.T) {
 			g, leader, term, endStall := startGroupWithStalledLeader(t)
 			waitUntil(t, "the append has started", func() bool { return leader.log.appendSequence.Load()%2 == 1 })
 			g.setIsolated(leader.config.Name, true)
@@ -93,16 +98,13 @@ func TestLeaderThatIsDeposedDuringADiskStallEndsItsLeadership(t *testing.T) {
 
 func TestLeaderKeepsLeadingIfEveryDiskHasStalled(t *testing.T) {
 	t.Parallel()
-	for !verifyLeadershipWithStalledDisks(t) {
-		t.Log("the leader has lost a follower before its decision")
-	}
+	sockettest.Run(t, testLeaderKeepsLeadingIfEveryDiskHasStalled)
 }
 
-// verifyLeadershipWithStalledDisks requires that the leader of a new group does not resign, and reports whether it has considered that.
-func verifyLeadershipWithStalledDisks(t *testing.T) bool {
-	g := startAnotherGroup(t, 3)
+func testLeaderKeepsLeadingIfEveryDiskHasStalled(t *testing.T) {
+	g := startGroup(t, 3)
 	leader, term := g.waitForLeader()
-	locks := []*sync.Mutex{&leader.log.writeMutex}
+	locks := []*channelMutex{&leader.log.writeMutex}
 	for _, name := range g.getOthers(leader.config.Name) {
 		locks = append(locks, &g.getProcess(name).state.writeMutex)
 	}
@@ -111,16 +113,18 @@ func verifyLeadershipWithStalledDisks(t *testing.T) bool {
 		defer lock.Unlock()
 	}
 	leader.Propose(term, []byte("stalled"))
-	hasDecided := func() bool { return strings.Contains(g.getLogText(), "keeping the leadership") }
-	require.Eventually(t, func() bool {
-		return leader.machine.getLeaderTerm() != term || !leader.getConfiguration().hasQuorum(leader.isPeerLive) || hasDecided()
-	}, time.Minute, 10*time.Millisecond)
+	waitUntil(t, "the leader has decided", func() bool { return strings.Contains(g.getLogText(), "keeping the leadership") })
+	require.Equal(t, term, leader.machine.getLeaderTerm())
 	require.Zero(t, leader.resignationCount.Load())
-	return hasDecided()
 }
 
 // Heartbeats need new streams once slow appends have timed out on the pooled ones.
 func TestHandshakeDoesNotWaitForTheDisk(t *testing.T) {
+	t.Parallel()
+	sockettest.Run(t, testHandshakeDoesNotWaitForTheDisk)
+}
+
+func testHandshakeDoesNotWaitForTheDisk(t *testing.T) {
 	g := startGroup(t, 3)
 	g.waitForRecordedRuns()
 	for _, process := range g.getProcesses() {

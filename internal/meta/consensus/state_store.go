@@ -121,7 +121,7 @@ type stateStore struct {
 	// isProbing is set during probeDisk.
 	isProbing atomic.Bool
 
-	writeMutex sync.Mutex
+	writeMutex channelMutex
 	// saved is immutable, and durable after the first update.
 	saved atomic.Pointer[memberState]
 }
