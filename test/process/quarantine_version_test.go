@@ -27,7 +27,7 @@ func TestQuarantineRefusesACommandOfAnEarlierVersion(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, response.Body.Close())
 			if response.StatusCode != http.StatusServiceUnavailable || time.Now().After(deadline) {
-				require.Contains(t, string(answer), "this command supports versions up to 4", path)
+				require.Contains(t, string(answer), "which this command does not support", path)
 				require.Equal(t, http.StatusConflict, response.StatusCode, path)
 				break
 			}
