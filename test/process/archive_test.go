@@ -71,6 +71,7 @@ func (c *cluster) requireAllKeys(expected string) {
 }
 
 func TestRestoreToATimeBeforeEveryWriteWarns(t *testing.T) {
+	t.Parallel()
 	url := "file://" + t.TempDir()
 	source := startArchivedCluster(t, 3, model.ArchiveURL(url))
 	source.writeAllKeys("latest")

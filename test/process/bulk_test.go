@@ -15,6 +15,7 @@ import (
 )
 
 func TestExportAndImportMoveAClusterToAnotherKeyMap(t *testing.T) {
+	t.Parallel()
 	startWithKeyMap := func(hash model.KeyHash, partitionCount int) *cluster {
 		settings := config.Settings{LogSize: 16 << 20, MemoryTableSize: 4 << 20}
 		c := createCluster(t, local.Options{Nodes: 3, Metas: 1, Partitions: partitionCount, KeyHash: &hash, Foreground: true, Settings: settings})

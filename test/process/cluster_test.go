@@ -28,6 +28,7 @@ const (
 	limitVariable   = "SALVOR_TEST_DESCRIPTOR_LIMIT"
 	descriptorLimit = 1024
 	testTimeout     = 60 * time.Second
+	maxClusterCount = 8
 )
 
 var allocation []byte
@@ -36,6 +37,7 @@ func TestMain(m *testing.M) {
 	limit, err := strconv.ParseUint(os.Getenv(limitVariable), 10, 64)
 	if err != nil {
 		_ = os.Setenv(limitVariable, strconv.Itoa(descriptorLimit))
+		localtest.LimitParallelTests(maxClusterCount)
 		os.Exit(m.Run())
 	}
 	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: limit, Max: limit}); err != nil {

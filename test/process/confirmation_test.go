@@ -11,6 +11,7 @@ import (
 )
 
 func TestCommandsNameTheConfirmationQuorum(t *testing.T) {
+	t.Parallel()
 	c := createCluster(t, local.Options{Nodes: 3, Metas: 1, Partitions: 1, Foreground: true, Settings: config.Settings{ConfirmationQuorum: 3}})
 	require.NoError(t, c.Up(c.newContext()))
 	c.writeAllKeys("before")

@@ -17,6 +17,7 @@ func (c *cluster) newServerCommand(role, name string) *exec.Cmd {
 }
 
 func TestIncident44CrashIsNotWrongUsageAndRestarts(t *testing.T) {
+	t.Parallel()
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_CORE, &syscall.Rlimit{}))
 	c := newCluster(t)
 	for role, name := range map[string]string{"node": "n0", "meta": "m0"} {

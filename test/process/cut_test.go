@@ -11,6 +11,7 @@ import (
 
 // Incidents 74 and 75.
 func TestWritesThroughABackupOutlastTheCutOfAnIdlePrimary(t *testing.T) {
+	t.Parallel()
 	const keyCount = 30 // A third of them have their primary on the node that is cut off.
 	cut, others := []string{"n0"}, []string{"n1", "n2"}
 	for name, isolate := range map[string]func(*cluster) error{

@@ -32,6 +32,7 @@ func (c *cluster) openGoClients(name, address string, channel transport.Channel)
 }
 
 func TestIncident43IdleClientsStarveNeitherDiskNorReplication(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	node, member := c.Config.Nodes[0], c.Config.Metas[0]
 	writer := c.dialAddress(node.ClientAddress)
@@ -74,6 +75,7 @@ func TestIncident43IdleClientsStarveNeitherDiskNorReplication(t *testing.T) {
 }
 
 func TestTooLowDescriptorLimitIsRefusedWithBothNumbers(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	for role, name := range map[string]string{"node": "n0", "meta": "m0"} {
 		command := c.newServerCommand(role, name)

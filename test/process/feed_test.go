@@ -41,6 +41,7 @@ func (c *cluster) readFeedUntil(last string, arguments ...string) map[string]boo
 }
 
 func TestFeedContinuesAnExportAndItsCursor(t *testing.T) {
+	t.Parallel()
 	c := createCluster(t, local.Options{Nodes: 3, Metas: 1, Partitions: 8, Foreground: true, Settings: config.Settings{LogSize: 16 << 20, MemoryTableSize: 4 << 20}})
 	require.NoError(t, c.Up(c.newContext()))
 	export, cursor := filepath.Join(t.TempDir(), "export"), filepath.Join(t.TempDir(), "cursor")

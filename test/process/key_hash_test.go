@@ -17,6 +17,7 @@ import (
 
 // The clusters after the first have files with the other hash, which each tool must ignore.
 func TestChainOfRestoresKeepsTheKeyHash(t *testing.T) {
+	t.Parallel()
 	for _, hashes := range [][2]model.KeyHash{{model.KeyHashCRC32, model.KeyHashSlot}, {model.KeyHashSlot, model.KeyHashCRC32}} {
 		t.Run(hashes[0].String(), func(t *testing.T) {
 			startWithHash := func(hash model.KeyHash) *cluster {
@@ -62,6 +63,7 @@ func (c *cluster) requireToolsUse(keyMap model.KeyMap) {
 }
 
 func TestKeyLookupNeedsTheStoredKeyHash(t *testing.T) {
+	t.Parallel()
 	c := createCluster(t, local.Options{Nodes: 3, Metas: 3, Partitions: 8, Foreground: true, Settings: config.Settings{LogSize: 16 << 20}})
 	require.NoError(t, c.Up(c.newContext()))
 	expected := fmt.Sprintf("is in partition %d.", c.Config.GetKeyMap().FindPartition([]byte("parcel0")))

@@ -9,6 +9,7 @@ import (
 )
 
 func TestIncident67ServerSurvivesSIGHUPAndAClosedStandardError(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	for role, name := range map[string]string{"node": "n0", "meta": "m0"} {
 		command := c.newServerCommand(role, name)

@@ -101,6 +101,7 @@ func (c *cluster) countLogLines(text string) map[string]int {
 }
 
 func TestNodesAndClientsFollowTheReplacementOfEveryMember(t *testing.T) {
+	t.Parallel()
 	c := startLoadedCluster(t, config.Settings{})
 	require.NoError(t, c.Stop("n2")) // It misses every change.
 	for index, founder := range []string{"m0", "m1", "m2"} {
@@ -147,6 +148,7 @@ func TestNodesAndClientsFollowTheReplacementOfEveryMember(t *testing.T) {
 
 // The command's file and n2 know only m0, whose disk equals that of a new cluster.
 func TestRemovedFounderLeadsNoCommandOrNode(t *testing.T) {
+	t.Parallel()
 	c := createCluster(t, local.Options{Nodes: 3, Metas: 1, Partitions: 6, TLS: true, Foreground: true})
 	require.NoError(t, c.Up(c.newContext()))
 	first, err := os.ReadFile(c.GetClusterFile())
@@ -172,6 +174,7 @@ func TestRemovedFounderLeadsNoCommandOrNode(t *testing.T) {
 
 // m0 is still listed, as a standby. It founds a group on an empty directory while m1 is down.
 func TestDemotedFounderLeadsNoCommandOrClient(t *testing.T) {
+	t.Parallel()
 	c := createCluster(t, local.Options{Nodes: 3, Metas: 1, Partitions: 6, Foreground: true})
 	require.NoError(t, c.Up(c.newContext()))
 	c.writeAllKeys("first")
@@ -205,6 +208,7 @@ func TestDemotedFounderLeadsNoCommandOrClient(t *testing.T) {
 }
 
 func TestRebuildBeforeTheNodesHaveStartedAdvisesNoBootstrap(t *testing.T) {
+	t.Parallel()
 	c := createCluster(t, local.Options{Nodes: 3, Metas: 1, Partitions: 6, Foreground: true})
 	require.NoError(t, c.Up(c.newContext()))
 	require.NoError(t, c.Kill("all"))
@@ -218,6 +222,7 @@ func TestRebuildBeforeTheNodesHaveStartedAdvisesNoBootstrap(t *testing.T) {
 }
 
 func TestStatusNamesTheRemovedMemberThatEmptyOnesAwait(t *testing.T) {
+	t.Parallel()
 	c := createCluster(t, local.Options{Nodes: 3, Metas: 3, Partitions: 6, Foreground: true})
 	require.NoError(t, c.Up(c.newContext()))
 	require.True(t, c.repeatCommand("meta", "remove", "m2"))
@@ -243,6 +248,7 @@ func TestStatusNamesTheRemovedMemberThatEmptyOnesAwait(t *testing.T) {
 }
 
 func TestFaultAtEachStepOfAChangeOfTheMembersLosesNoWrite(t *testing.T) {
+	t.Parallel()
 	waitForOtherLeader := func(c *cluster, leader string) {
 		c.waitForStatus(func(status *api.Status) bool { return !status.Provisional && status.Leader != leader })
 	}
@@ -298,6 +304,7 @@ func TestFaultAtEachStepOfAChangeOfTheMembersLosesNoWrite(t *testing.T) {
 }
 
 func TestStandbyReplacesADeadVoterAndTheServiceIsRebuiltAfterwards(t *testing.T) {
+	t.Parallel()
 	c := startLoadedCluster(t, config.Settings{ReplaceAfter: 3 * time.Second})
 	require.NoError(t, c.Kill("m0"))
 	require.Contains(t, c.requireExitCode(1, "meta", "remove", "m1"), "would lose the metadata quorum")
@@ -318,6 +325,7 @@ func TestStandbyReplacesADeadVoterAndTheServiceIsRebuiltAfterwards(t *testing.T)
 }
 
 func TestMemberMovesWithItsDiskAndIsWipedThere(t *testing.T) {
+	t.Parallel()
 	c := startLoadedCluster(t, config.Settings{})
 	require.NoError(t, c.Stop("m0"))
 	c.addMember("m0", false)

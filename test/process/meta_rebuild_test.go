@@ -41,6 +41,7 @@ func TestFortyNodesNeedNoApprovalWithoutTheMetadataAndOneRack(t *testing.T) {
 }
 
 func TestIncident59RebuildWithoutTheNodesOfAnApprovedRestartProvesNothing(t *testing.T) {
+	t.Parallel()
 	c := createCluster(t, local.Options{
 		Nodes: 6, Metas: 1, Partitions: 1, Foreground: true, Settings: config.Settings{IsolationTimeout: 3 * time.Second},
 	})
@@ -92,6 +93,7 @@ func TestIncident59RebuildWithoutTheNodesOfAnApprovedRestartProvesNothing(t *tes
 }
 
 func TestRebuildsOfDisjointNodesIssueDifferentReceipts(t *testing.T) {
+	t.Parallel()
 	c := createCluster(t, local.Options{
 		Nodes: 6, Metas: 1, Partitions: 1, Foreground: true, Settings: config.Settings{IsolationTimeout: 3 * time.Second},
 	})
@@ -136,6 +138,7 @@ func TestRebuildsOfDisjointNodesIssueDifferentReceipts(t *testing.T) {
 }
 
 func TestRevocationSurvivesAForcedRebuild(t *testing.T) {
+	t.Parallel()
 	c := createCluster(t, local.Options{
 		Nodes: 3, Metas: 1, Partitions: 1, Foreground: true, TLS: true, Settings: config.Settings{IsolationTimeout: 3 * time.Second},
 	})

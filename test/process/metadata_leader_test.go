@@ -27,6 +27,7 @@ func hasHealthyPartition(status *api.Status) bool {
 }
 
 func TestLeaderThatHearsNoNodeHandsOver(t *testing.T) {
+	t.Parallel()
 	c := startThreeMembers(t)
 	leader := c.waitForStatus(hasHealthyPartition).Leader
 	require.NoError(t, c.Isolate([]string{leader}, []string{"nodes"}, false))
@@ -34,6 +35,7 @@ func TestLeaderThatHearsNoNodeHandsOver(t *testing.T) {
 }
 
 func TestLeaderWithoutAQuorumAnswersNoCommand(t *testing.T) {
+	t.Parallel()
 	c := startThreeMembers(t)
 	leader, client := c.waitForStatus(hasHealthyPartition).Leader, admin.NewClient(c.Config)
 	_, err := client.GetSettings(c.newContext())
@@ -46,6 +48,7 @@ func TestLeaderWithoutAQuorumAnswersNoCommand(t *testing.T) {
 }
 
 func TestRebuildFollowsARestoreOfEveryMember(t *testing.T) {
+	t.Parallel()
 	c := startThreeMembers(t)
 	c.waitForStatus(hasHealthyPartition)
 	require.NoError(t, c.Kill("metas"))
@@ -64,6 +67,7 @@ func TestRebuildFollowsARestoreOfEveryMember(t *testing.T) {
 }
 
 func TestLeaderThatMostNodesDoNotHearHandsOver(t *testing.T) {
+	t.Parallel()
 	for name, cut := range map[string]struct {
 		nodes    []string
 		isOneWay bool

@@ -12,6 +12,7 @@ import (
 )
 
 func TestIncident56PausedNodeRunsNoBufferedCommand(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	address := c.Config.Nodes[0].ClientAddress
 	established, elsewhere := c.dialAddress(address), c.dialAddress(c.Config.Nodes[1].ClientAddress)

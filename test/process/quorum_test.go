@@ -45,6 +45,7 @@ func (c *cluster) checkStop(targets ...string) (check api.StopCheck) {
 }
 
 func TestStatusAndStopCheckCoverTheMembers(t *testing.T) {
+	t.Parallel()
 	c := startZonedCluster(t, 3)
 	c.waitForStatus(func(status *api.Status) bool { return len(status.Alarms) == 0 })
 	for _, target := range []string{"m0", "r1", "z2"} {

@@ -8,6 +8,7 @@ import (
 )
 
 func TestNodeServesItsFirstCommandWithoutTheMetadataService(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	// Only a command shows that a node has routes, and it would request them. So each round has a new run, and a longer delay.
 	for delay := time.Second / 2; ; delay *= 2 {

@@ -257,7 +257,7 @@ func runScenario(c *cluster, current scenario) {
 			c.t.Skip("the upgrade scenarios need -previous-binary")
 		}
 	}
-	c.directory = filepath.Join(c.t.TempDir(), "cluster")
+	c.directory = filepath.Join(localtest.CreateDirectory(c.t), "cluster")
 	c.record = record{Start: time.Now(), PartitionCount: uint64(cmp.Or(current.partitionCount, partitionCount)), UsesCRC32: current.isUpgrade}
 	c.keyCount = max(keyCount, 12*current.partitionCount)
 	settings := current.upFlags

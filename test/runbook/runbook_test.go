@@ -102,7 +102,7 @@ func runScript(t *testing.T, directory, script string) string {
 
 // createRehearsalDirectory returns the working directory of a script. The end of the test stops the script's cluster.
 func createRehearsalDirectory(t *testing.T) string {
-	directory := t.TempDir()
+	directory := localtest.CreateDirectory(t)
 	t.Cleanup(func() { runScript(t, directory, "salvor local down --dir rehearsal") })
 	localtest.PrintLogsOnFailure(t, filepath.Join(directory, "rehearsal"))
 	return directory
@@ -148,7 +148,7 @@ func TestInstalledBinary(t *testing.T) {
 	})
 	t.Run("demo", func(t *testing.T) {
 		t.Parallel()
-		require.Contains(t, runScript(t, t.TempDir(), "salvor demo --pause 0s"), "recovered with proof and without an approval")
+		require.Contains(t, runScript(t, localtest.CreateDirectory(t), "TMPDIR=$PWD salvor demo --pause 0s"), "recovered with proof and without an approval")
 	})
 }
 

@@ -12,6 +12,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
 const archiveSuffix = ".tar.zst"
@@ -47,7 +49,7 @@ func packArchive(t *testing.T, directory string, isIncluded func(path string) bo
 
 // extractArchive returns a new temporary directory with the content of archive.
 func extractArchive(t *testing.T, archive []byte) (directory string) {
-	directory = t.TempDir()
+	directory = localtest.CreateDirectory(t)
 	decompressor, err := zstd.NewReader(bytes.NewReader(archive))
 	require.NoError(t, err)
 	defer decompressor.Close()

@@ -7,10 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
+	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
 
 func TestLocalCommandsOnAStoppedCluster(t *testing.T) {
-	directory := t.TempDir()
+	directory := localtest.CreateDirectory(t)
 	_, err := local.Create(directory, local.Options{Nodes: 4, Racks: 2})
 	require.NoError(t, err)
 	for _, test := range []struct {

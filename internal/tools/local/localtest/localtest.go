@@ -3,9 +3,11 @@ package localtest
 
 import (
 	"errors"
+	"flag"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -19,9 +21,22 @@ const (
 	maxLineLength = 400
 )
 
-// CreateCluster creates a cluster in a temporary directory, and starts no process. The end of the test kills all processes.
+// CreateDirectory is t.TempDir on tmpfs, for the files of real processes. The tests run over a hundred of them at once, each of which
+// expects a disk of its own. On a shared one, a sync takes seconds, and the nodes rightly refuse writes.
+func CreateDirectory(t testing.TB) string {
+	parent := "/dev/shm"
+	if strings.HasPrefix(os.TempDir(), parent+"/") {
+		parent = os.TempDir()
+	}
+	directory, err := os.MkdirTemp(parent, "salvor-test-")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	return directory
+}
+
+// CreateCluster creates a cluster in a CreateDirectory, and starts no process. The end of the test kills all processes.
 func CreateCluster(t *testing.T, options local.Options) *local.Cluster {
-	directory := t.TempDir()
+	directory := CreateDirectory(t)
 	cluster, err := local.Create(directory, options)
 	require.NoError(t, err)
 	PrintLogsOnFailure(t, directory)
@@ -59,4 +74,11 @@ func FormatExcerpt(log []byte) string {
 		lines[index] = line[:min(len(line), maxLineLength)]
 	}
 	return strings.Join(lines, "\n")
+}
+
+// LimitParallelTests lowers the flag -test.parallel to testCount, because each test runs many processes. TestMain calls it.
+func LimitParallelTests(testCount int) {
+	flag.Parse()
+	parallel := flag.Lookup("test.parallel").Value
+	_ = parallel.Set(strconv.Itoa(min(testCount, parallel.(flag.Getter).Get().(int)))) // The value is an integer.
 }
