@@ -1,21 +1,20 @@
 # shellcheck shell=bash
-# Defines the lanes. A lane is a function run_NAME_lane, which has core_count cores to itself.
+# Defines the lanes. A lane is a function run_NAME_lane, which has core_count cores.
 
-# A stage is a list of NAME:CORE_COUNT, and starts when the previous one has ended. The lanes that compute, compile
-# or link much do not run beside those whose clusters must answer in time.
-readonly stages=(
-	'mutants:12 simulations:10 race:8 static:2'
-	'tests:32'
-	'race_processes:16 race_servers:16'
-	'promises:12 upgrade:16 overload:4'
-)
+# The tests of these lanes wait in real time, so each lane has its cores to itself. An entry is NAME:CORE_COUNT. The lanes
+# start as cores become free, the earlier ones first, so the list begins with the longest.
+readonly realtime_lanes=(overload:4 race_processes:8 promises:12 processes:8 upgrade:12 race_drills:8 realtime_mutants:4 drills:8 runbook:8 clients:4 tools:4 race_tools:4)
+# The results of these lanes do not depend on their speed. They run at once, on the CPU time that the other lanes leave.
+readonly background_lanes=(mutants simulations race units static)
 
 readonly last_release=e2314da2
 # Packages that have no goroutines or only drive other processes, in which the race detector can find nothing.
-readonly sequential_packages='/(spec|test/(clients|kernel|mutation|upgrade)|model|config|wire|node|replica|state|planner|report|placement|recovery|damage|incident|sim)$'
-# Packages whose tests wait in real time, for other processes or for servers in their own process.
-readonly process_packages='/(drill|local|test/(process|promises|runbook|writes))$'
-readonly server_packages='/(client|consensus|network/.*|operator/.*|platform/.*|server|objectstore|fault|load)$'
+readonly sequential_packages='/(spec|test/(clients|kernel|mutation|runbook|upgrade)|model|config|wire|node|replica|state|planner|report|placement|recovery|damage|incident|sim)$'
+# Packages that have a lane of their own. Those of the first list wait in real time.
+readonly cluster_packages='/(drill|test/(clients|kernel|process|promises|runbook|upgrade|writes))$'
+readonly simulation_packages='/(incident|sim)$'
+# The other packages that wait in real time. Any further package must use simulated time.
+readonly tool_packages='/(bench/.*|credentials|discovery|porttest|resolver|resp|transport|cli|web|platform/.*|objectstore|fault|load|local)$'
 
 # run_setup_lane precedes all lanes. It installs the tools and fills the build cache.
 run_setup_lane() {
@@ -42,29 +41,58 @@ run_static_lane() {
 	run_step golangci-lint run ./...
 }
 
-# run_tests_lane runs the README's test command. The simulations yield the CPU to the other packages, so they get a longer timeout.
-# GOMAXPROCS limits both the packages that run at once and the threads of each.
-run_tests_lane() {
-	run_step configure_kernel_tests
-	run_step env GOMAXPROCS=$(((core_count + 2) / 3)) go test ./... -timeout 1h
+run_units_lane() {
+	run_step test_packages "$(list_packages . "$cluster_packages|$simulation_packages|$tool_packages")" -p $(((core_count + 3) / 4))
 }
 
 # run_simulations_lane runs all seeds, of which `go test ./...` runs a sample.
 run_simulations_lane() {
-	run_step go test ./internal/testing/incident ./internal/testing/sim -run . -timeout 1h
+	run_step test_packages "$(list_packages "$simulation_packages")" -run .
 }
 
 run_race_lane() {
-	run_step test_concurrent_packages $(((core_count + 1) / 2)) --invert-match "$process_packages|$server_packages"
+	run_step test_packages "$(list_packages . "$sequential_packages|$cluster_packages|$tool_packages")" -race -p $(((core_count + 2) / 3))
 }
 
-# These two lanes run one package at a time, so that no other package delays its timers and replies.
+run_mutants_lane() {
+	run_step go test ./test/mutation -apply -run Guard -skip-packages "$cluster_packages|$tool_packages" -parallel $(((core_count + 1) / 2)) -timeout 1h
+}
+
+run_realtime_mutants_lane() {
+	run_step go test ./test/mutation -apply -run Guard -packages "$cluster_packages|$tool_packages" -timeout 1h
+}
+
+run_processes_lane() {
+	run_step test_packages './test/process ./test/promises ./test/writes' -p 1
+}
+
 run_race_processes_lane() {
-	run_step test_concurrent_packages 1 "$process_packages"
+	run_step test_packages './test/process ./test/promises ./test/writes' -race -p 1
 }
 
-run_race_servers_lane() {
-	run_step test_concurrent_packages 1 "$server_packages"
+run_drills_lane() {
+	run_step test_packages ./internal/tools/drill
+}
+
+run_race_drills_lane() {
+	run_step test_packages ./internal/tools/drill -race
+}
+
+run_runbook_lane() {
+	run_step configure_kernel_tests
+	run_step test_packages './test/runbook ./test/kernel ./test/upgrade' -p 1
+}
+
+run_clients_lane() {
+	run_step test_packages ./test/clients
+}
+
+run_tools_lane() {
+	run_step test_packages "$(list_packages "$tool_packages")" -p 2
+}
+
+run_race_tools_lane() {
+	run_step test_packages "$(list_packages "$tool_packages" "$sequential_packages")" -race -p 2
 }
 
 run_upgrade_lane() {
@@ -73,10 +101,6 @@ run_upgrade_lane() {
 
 run_promises_lane() {
 	run_step go test ./test/promises -short -duration 1ms -clusters $(((core_count + 1) / 2)) -timeout 1h
-}
-
-run_mutants_lane() {
-	run_step go test ./test/mutation -apply -timeout 1h
 }
 
 # run_overload_lane starves real processes on purpose, with a busy loop for each core.
@@ -88,7 +112,7 @@ run_overload_lane() {
 	done
 	# The scheduler gives each session one share. Each of the drills' 130 processes has a session, so their load generator needs one too.
 	run_step setsid --wait go test ./internal/tools/drill -timeout 1h
-	run_step go test -p 2 ./internal/meta/consensus ./internal/server ./test/writes -timeout 1h
+	run_step go test ./test/writes -timeout 1h
 	kill "${busy_loops[@]}"
 }
 
@@ -137,9 +161,14 @@ test_rolling_upgrade() {
 	fi
 }
 
-# test_concurrent_packages runs package_count packages at a time under the race detector. The other arguments select them, as for grep -E.
-test_concurrent_packages() {
-	local package_count=$1
-	shift
-	go list ./... | grep -Ev "$sequential_packages" | grep -E "$@" | xargs go test -race -p "$package_count" -timeout 1h
+# list_packages prints the import paths that match the first regular expression, and not the optional second.
+list_packages() {
+	go list ./... | grep -E "$1" | grep -Ev "${2:-^$}"
+}
+
+# test_packages tests the packages in its first argument. The other arguments are flags of `go test`.
+test_packages() {
+	local packages
+	read -rd '' -a packages <<<"$1" || true
+	go test "${packages[@]}" -timeout 1h "${@:2}"
 }

@@ -8,9 +8,14 @@ import (
 	"os/exec"
 	"regexp"
 	"strings"
+	"time"
 )
 
-const maxMutantMemory = 6 << 30
+const (
+	maxMutantMemory = 6 << 30
+	// mutantTimeout fails a mutant that hangs. A test with all guards has no timeout, so a busy machine cannot fail it.
+	mutantTimeout = 4 * time.Minute
+)
 
 var (
 	failedTest    = regexp.MustCompile(`--- FAIL: .*|^panic: .*`)
@@ -25,9 +30,9 @@ type testBinary struct {
 }
 
 // runTest runs testName until its first failure, and returns that failure or "", and the output.
-func (b testBinary) runTest(ctx context.Context, testName string) (failure, output string, err error) {
-	// Only the test2json format reports a subtest as soon as it ends. The timeout fails a mutant that hangs.
-	return b.runUntilMatch(ctx, failedTest, "-test.run=^"+testName+"$", "-test.v=test2json", "-test.failfast", "-test.timeout=4m")
+func (b testBinary) runTest(ctx context.Context, testName string, timeout time.Duration) (failure, output string, err error) {
+	// Only the test2json format reports a subtest as soon as it ends.
+	return b.runUntilMatch(ctx, failedTest, "-test.run=^"+testName+"$", "-test.v=test2json", "-test.failfast", fmt.Sprint("-test.timeout=", timeout))
 }
 
 // findViolation runs up to scheduleCount random schedules, and returns the first violation, or "".

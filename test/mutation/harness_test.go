@@ -59,7 +59,7 @@ func TestMutantFailsOnlyIfItsOwnRowChangesTheResult(t *testing.T) {
 			}
 			require.NoError(t, err)
 			require.Equal(t, example.isShared, mutant.selectedRow != "")
-			failure, output, err := mutant.runTest(t.Context(), "TestExample")
+			failure, output, err := mutant.runTest(t.Context(), "TestExample", mutantTimeout)
 			require.NoError(t, err)
 			require.Equal(t, example.isKilled, failure != "", output)
 		})

@@ -11,6 +11,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"path"
 	"path/filepath"
 	"regexp"
 	"testing"
@@ -26,6 +27,8 @@ const sourceRoot = "../../internal"
 var (
 	appliesMutations = flag.Bool("apply", false, "build each mutant and run its test")
 	filePattern      = flag.String("files", "", "select the rows whose source file or table file matches this regular expression")
+	packagePattern   = flag.String("packages", "", "select the rows whose test is in a package whose import path matches this regular expression")
+	skippedPattern   = flag.String("skip-packages", "^$", "the opposite of -packages")
 	scheduleCount    = flag.Int("schedules", 0, "run this many random schedules on each mutant that has a simulation field")
 )
 
@@ -73,8 +76,7 @@ func readTable(t *testing.T) []mutation {
 func runMutations(t *testing.T, selects func(mutation) bool, check func(*testing.T, mutation, *builder)) {
 	source, err := readSourceTree()
 	require.NoError(t, err)
-	files, err := regexp.Compile(*filePattern)
-	require.NoError(t, err)
+	files, packages, skippedPackages := regexp.MustCompile(*filePattern), regexp.MustCompile(*packagePattern), regexp.MustCompile(*skippedPattern)
 	binaries := newBuilder(source, sourceRoot, t.TempDir())
 	for _, row := range readTable(t) {
 		var err error
@@ -88,6 +90,9 @@ func runMutations(t *testing.T, selects func(mutation) bool, check func(*testing
 			if row.Redundant == "" {
 				row.Package, err = source.findTestPackage(row.Test, row.Package)
 				require.NoError(t, err, row.tableFile)
+			}
+			if importPath := path.Join("/internal", row.Package); !packages.MatchString(importPath) || skippedPackages.MatchString(importPath) {
+				t.SkipNow()
 			}
 			require.NoError(t, binaries.addRow(row), row.tableFile)
 			t.Parallel() // Returns after all rows have been added.
@@ -114,7 +119,7 @@ func TestNamedTestFailsWithoutGuard(t *testing.T) {
 	runMutations(t, func(row mutation) bool { return row.Redundant == "" }, func(t *testing.T, row mutation, binaries *builder) {
 		mutant, err := binaries.buildMutant(row, row.Package)
 		require.NoError(t, err)
-		failure, _, err := mutant.runTest(t.Context(), row.Test)
+		failure, _, err := mutant.runTest(t.Context(), row.Test, mutantTimeout)
 		require.NoError(t, err)
 		require.NotEmpty(t, failure, "%s passes without the guard", row.Test)
 		t.Log(failure)
@@ -124,7 +129,7 @@ func TestNamedTestFailsWithoutGuard(t *testing.T) {
 			if err != nil {
 				return struct{}{}, err
 			}
-			failure, output, err := baseline.runTest(t.Context(), row.Test)
+			failure, output, err := baseline.runTest(t.Context(), row.Test, 0)
 			if failure != "" {
 				err = fmt.Errorf("%s fails with the guard:\n%s", row.Test, output)
 			}
