@@ -30,8 +30,8 @@ type Conn struct {
 
 // direction is the state of the reads or of the writes.
 type direction struct {
-	name   string
-	events int16
+	name    string
+	waiters *waitSet
 	// semaphore serializes the calls. A goroutine that waited for a mutex would stop the simulated clock.
 	semaphore chan struct{}
 	timeout
@@ -77,8 +77,8 @@ func (n *Network) newConn(descriptor int, local, remote net.Addr) *Conn {
 	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferSize) // The kernel clamps the value.
 	c := &Conn{
 		network: n, local: local, remote: remote, descriptor: descriptor,
-		reading: direction{name: "read", events: unix.POLLIN, semaphore: make(chan struct{}, 1)},
-		writing: direction{name: "write", events: unix.POLLOUT, semaphore: make(chan struct{}, 1)},
+		reading: direction{name: "read", waiters: n.readers, semaphore: make(chan struct{}, 1)},
+		writing: direction{name: "write", waiters: n.writers, semaphore: make(chan struct{}, 1)},
 	}
 	c.writtenAt.Store(new(time.Now()))
 	n.openConns[c] = struct{}{}
@@ -104,14 +104,18 @@ func (c *Conn) repeatUntilDone(d *direction, attempt func(descriptor uintptr) (i
 	for {
 		deadline, interrupt := d.getDeadline()
 		isExpired := !deadline.IsZero() && !time.Now().Before(deadline)
-		var isDone bool
-		var awaited uintptr
-		if err := c.useDescriptor(func(descriptor uintptr) { awaited, isDone = descriptor, !isExpired && attempt(descriptor) }); err != nil || isDone {
-			return err
-		} else if isExpired {
+		var wait func(time.Time, <-chan struct{})
+		err := c.useDescriptor(func(descriptor uintptr) {
+			if !isExpired && !attempt(descriptor) {
+				wait = d.waiters.prepareWait(int(descriptor))
+			}
+		})
+		if err == nil && isExpired {
 			return os.ErrDeadlineExceeded
+		} else if wait == nil {
+			return err
 		}
-		c.network.waitForEvents(int(awaited), d.events, deadline, interrupt)
+		wait(deadline, interrupt)
 	}
 }
 

@@ -13,12 +13,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/pinecrest-freight/salvor/internal/network/resolver"
@@ -36,15 +36,13 @@ var networks sync.Map
 
 // Network holds the sockets of one bubble. It implements poller.Simulation.
 type Network struct {
-	t testing.TB
+	t                testing.TB
+	readers, writers *waitSet
 
 	mutex     sync.Mutex
 	listeners map[string]*listener
 	openConns map[*Conn]struct{}
 	dialCount int
-	// wakeups has a channel for each element of awaited.
-	awaited []unix.PollFd
-	wakeups []chan struct{}
 }
 
 // Run calls test in a new bubble, in which package porttest opens simulated listeners. Like synctest.Test, it forbids
@@ -53,7 +51,10 @@ func Run(t *testing.T, test func(t *testing.T)) {
 	t.Helper()
 	defer limitThreads()()
 	synctest.Test(t, func(t *testing.T) {
-		n := &Network{t: t, listeners: map[string]*listener{}, openConns: map[*Conn]struct{}{}}
+		readers, readersErr := newWaitSet(unix.EPOLLIN)
+		writers, writersErr := newWaitSet(unix.EPOLLOUT)
+		require.NoError(t, errors.Join(readersErr, writersErr))
+		n := &Network{t: t, readers: readers, writers: writers, listeners: map[string]*listener{}, openConns: map[*Conn]struct{}{}}
 		networks.Store(t, n)
 		watchdog := time.AfterFunc(testTimeout, func() { panic(fmt.Sprintf("%s exceeded %v of simulated time", t.Name(), testTimeout)) })
 		t.Cleanup(func() {
@@ -61,6 +62,7 @@ func Run(t *testing.T, test func(t *testing.T)) {
 			n.closeConns()
 			time.Sleep(shutdownDuration)
 			networks.Delete(t)
+			require.NoError(t, errors.Join(readers.close(), writers.close()))
 		})
 		test(t)
 	})
@@ -101,49 +103,13 @@ func (n *Network) closeConns() {
 
 // WakeReady wakes the goroutines whose descriptors are ready. It must follow a system call that bypasses Conn.
 func (n *Network) WakeReady() {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	pollDescriptors(n.awaited)
-	for index, awaited := range n.awaited {
-		if awaited.Revents != 0 {
-			select {
-			case n.wakeups[index] <- struct{}{}:
-			default:
-			}
-		}
-	}
-}
-
-// pollDescriptors sets Revents, and does not wait.
-func pollDescriptors(descriptors []unix.PollFd) {
-	_, err := unix.Poll(descriptors, 0)
-	for errors.Is(err, unix.EINTR) {
-		_, err = unix.Poll(descriptors, 0)
-	}
-	if err != nil {
-		panic(fmt.Sprintf("poll %d descriptors: %v", len(descriptors), err))
-	}
+	n.readers.wakeReady()
+	n.writers.wakeReady()
 }
 
 // WaitUntilReadable blocks until descriptor is readable, or until deadline unless that is zero.
 func (n *Network) WaitUntilReadable(descriptor int, deadline time.Time) {
-	n.waitForEvents(descriptor, unix.POLLIN, deadline, nil)
-}
-
-// waitForEvents blocks until descriptor has one of events, deadline has passed, or interrupt is closed.
-func (n *Network) waitForEvents(descriptor int, events int16, deadline time.Time, interrupt <-chan struct{}) {
-	wakeup := make(chan struct{}, 1)
-	n.mutex.Lock()
-	n.awaited, n.wakeups = append(n.awaited, unix.PollFd{Fd: int32(descriptor), Events: events}), append(n.wakeups, wakeup)
-	n.mutex.Unlock()
+	wait := n.readers.prepareWait(descriptor)
 	n.WakeReady()
-	select {
-	case <-wakeup:
-	case <-startTimer(deadline):
-	case <-interrupt:
-	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	index := slices.Index(n.wakeups, wakeup)
-	n.awaited, n.wakeups = slices.Delete(n.awaited, index, index+1), slices.Delete(n.wakeups, index, index+1)
+	wait(deadline, nil)
 }

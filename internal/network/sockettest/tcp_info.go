@@ -1,6 +1,8 @@
 package sockettest
 
 import (
+	"errors"
+	"fmt"
 	"syscall"
 	"time"
 
@@ -35,4 +37,15 @@ func (l *listener) SyscallConn() (syscall.RawConn, error) { return rawListener{l
 // ReadTCPInfo fills Unacked, which is the length of the backlog.
 func (r rawListener) ReadTCPInfo() (*unix.TCPInfo, error) {
 	return &unix.TCPInfo{State: unix.BPF_TCP_LISTEN, Unacked: uint32(len(r.listener.backlog))}, nil
+}
+
+// pollDescriptors sets Revents, and does not wait.
+func pollDescriptors(descriptors []unix.PollFd) {
+	_, err := unix.Poll(descriptors, 0)
+	for errors.Is(err, unix.EINTR) {
+		_, err = unix.Poll(descriptors, 0)
+	}
+	if err != nil {
+		panic(fmt.Sprintf("poll %d descriptors: %v", len(descriptors), err))
+	}
 }
