@@ -6,7 +6,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,7 +28,7 @@ import (
 // testTimeout bounds a wait in simulated time.
 const testTimeout = 20 * time.Second
 
-// testCluster is one member and three nodes inside this process, in simulated time.
+// testCluster runs members and nodes inside this process, in simulated time.
 type testCluster struct {
 	*config.Cluster
 	t         *testing.T
@@ -34,10 +36,27 @@ type testCluster struct {
 	listeners map[string]net.Listener
 	// logFile receives the log of every process.
 	logFile *os.File
+	// fault applies to the connections between all processes, and from Go clients.
+	fault     atomic.Pointer[linkFault]
+	processes map[string]*testProcess
 }
 
+// testProcess has the directories that outlast a run.
+type testProcess struct {
+	dataDirectory, sharedMemoryDirectory string
+	address                              string
+	// stop ends the last run as SIGTERM does, and waits for it.
+	stop func()
+}
+
+// newTestCluster returns one member and three nodes, and starts none.
 func newTestCluster(t *testing.T, usesTLS bool) *testCluster {
-	c := &testCluster{Cluster: config.NewCluster(4), t: t, listeners: map[string]net.Listener{}}
+	return newClusterOfSize(t, usesTLS, 1, 3, 4)
+}
+
+func newClusterOfSize(t *testing.T, usesTLS bool, memberCount, nodeCount, partitionCount int) *testCluster {
+	c := &testCluster{Cluster: config.NewCluster(partitionCount), t: t, listeners: map[string]net.Listener{}, processes: map[string]*testProcess{}}
+	c.setFault(noFault)
 	var err error
 	c.logFile, err = os.Create(filepath.Join(t.TempDir(), "log"))
 	require.NoError(t, err)
@@ -48,7 +67,7 @@ func newTestCluster(t *testing.T, usesTLS bool) *testCluster {
 		}
 	})
 	c.Settings.LogSize, c.Settings.MemoryTableSize = 16<<20, 4<<20
-	c.AddLoopbackProcesses(1, 3, 3, func(int) int {
+	c.AddLoopbackProcesses(memberCount, nodeCount, nodeCount, func(int) int {
 		listener := porttest.OpenListener(t)
 		c.listeners[listener.Addr().String()] = listener
 		return listener.Addr().(*net.TCPAddr).Port
@@ -60,35 +79,53 @@ func newTestCluster(t *testing.T, usesTLS bool) *testCluster {
 	return c
 }
 
-// startProcess runs a process until the test ends. wrapFS may be nil.
+// startProcess runs a process until its stop or the end of the test. wrapFS may be nil.
 func (c *testCluster) startProcess(name string, wrapFS func(vfs.FS) vfs.FS) {
-	fileSystem, err := vfs.NewOS(c.t.TempDir())
+	started, isRestart := c.processes[name]
+	if !isRestart {
+		started = &testProcess{dataDirectory: c.t.TempDir(), sharedMemoryDirectory: localtest.CreateDirectory(c.t)}
+		c.processes[name] = started
+	}
+	getListener := func(address string) net.Listener {
+		if isRestart {
+			_ = c.listeners[address].Close() // The last run may have left it open.
+			c.listeners[address] = porttest.OpenListenerAt(c.t, address)
+		}
+		return c.listeners[address]
+	}
+	fileSystem, err := vfs.NewOS(started.dataDirectory)
 	require.NoError(c.t, err)
-	process := Process{Cluster: c.Cluster, Name: name, FS: fileSystem, Logger: slog.New(slog.NewTextHandler(c.logFile, nil))}
+	process := Process{Cluster: c.Cluster, Name: name, FS: fileSystem, Logger: slog.New(slog.NewTextHandler(c.logFile, nil)).With("process", name)}
 	if wrapFS != nil {
 		process.FS = wrapFS(fileSystem)
+	}
+	exited, noteExit := context.WithCancel(context.Background())
+	process.WrapConn = func(conn net.Conn, peer string) net.Conn {
+		wrapped := faultyConn{conn, func() (bool, error) { return (*c.fault.Load())(name, peer) }, new(atomic.Bool)}
+		context.AfterFunc(exited, func() { _ = wrapped.Close() }) // The kernel closes the sockets of a process that exits.
+		return wrapped
 	}
 	if c.Credentials != "" {
 		process.Credential = credentialstest.Load(c.t, c.Cluster, name)
 	}
-	sharedMemoryDirectory, err := os.MkdirTemp("/dev/shm", "salvor-test-")
-	require.NoError(c.t, err)
-	c.t.Cleanup(func() { _ = os.RemoveAll(sharedMemoryDirectory) })
+	ctx, cancel := context.WithCancel(c.t.Context())
 	var running sync.WaitGroup
-	c.t.Cleanup(running.Wait)
-	running.Go(func() {
-		if id, isNode := c.FindNode(name); isNode {
-			process.Listener = c.listeners[c.Nodes[id].Address]
-			_ = RunNode(c.t.Context(), NodeOptions{
-				Process: process, ClientListener: c.listeners[c.Nodes[id].ClientAddress], SharedMemoryDirectory: sharedMemoryDirectory,
-				ClusterClientListener: c.listeners[c.Nodes[id].GetClusterClientAddress()],
-				Simulation:            sockettest.FindNetwork(c.t),
-			})
-		} else {
-			process.Listener = c.listeners[c.Metas[0].Address]
-			_ = RunMeta(c.t.Context(), MetaOptions{Process: process, AdminListener: c.listeners[c.Metas[0].AdminAddress]})
+	started.stop = func() { cancel(); running.Wait(); noteExit() }
+	c.t.Cleanup(started.stop)
+	if id, isNode := c.FindNode(name); isNode {
+		node := &c.Nodes[id]
+		started.address, process.Listener = node.Address, getListener(node.Address)
+		options := NodeOptions{
+			Process: process, ClientListener: getListener(node.ClientAddress), ClusterClientListener: getListener(node.GetClusterClientAddress()),
+			SharedMemoryDirectory: started.sharedMemoryDirectory, Simulation: sockettest.FindNetwork(c.t),
 		}
-	})
+		running.Go(func() { _ = RunNode(ctx, options) })
+	} else {
+		member := c.Metas[slices.IndexFunc(c.Metas, func(member config.Meta) bool { return member.Name == name })]
+		started.address, process.Listener = member.Address, getListener(member.Address)
+		options := MetaOptions{Process: process, AdminListener: getListener(member.AdminAddress)}
+		running.Go(func() { _ = RunMeta(ctx, options) })
+	}
 }
 
 func startTestCluster(t *testing.T, usesTLS bool) *testCluster {

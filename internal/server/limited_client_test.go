@@ -72,7 +72,7 @@ func (c *testCluster) openRedisClient(node int, password string) *redis.Client {
 	tlsConfig, _, err := credentials.LoadRESPClient(c.Cluster)
 	require.NoError(c.t, err)
 	opened := redis.NewClient(&redis.Options{
-		Addr: c.Nodes[node].ClientAddress, Password: password,
+		Addr: c.Nodes[node].ClientAddress, Password: password, MaxRetries: -1, PoolSize: workerCount,
 		Dialer: func(ctx context.Context, _, address string) (net.Conn, error) {
 			conn, err := sockettest.Dial(ctx, address)
 			if err != nil {

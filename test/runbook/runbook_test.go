@@ -22,9 +22,12 @@ import (
 )
 
 const (
-	scriptTimeout = 2 * time.Minute
-	checkHistory  = `salvor check history.jsonl --cluster "$SALVOR_CLUSTER"` + "\n"
-	reportFailure = `trap 'echo "exit code $? from: $BASH_COMMAND" >&2' ERR` + "\n"
+	// scriptTimeout only ends a hang.
+	scriptTimeout = 4 * time.Minute
+	// longTimeoutFlag keeps a slow machine from failing a load. TestEveryWriteOutlastsARollingRestart in internal/server has the time limit.
+	longTimeoutFlag = "--timeout 1m "
+	checkHistory    = `salvor check history.jsonl --cluster "$SALVOR_CLUSTER"` + "\n"
+	reportFailure   = `trap 'echo "exit code $? from: $BASH_COMMAND" >&2' ERR` + "\n"
 	// printFirstOpening prints the epoch, ballot and time. The epoch is above 2 if one node was ready long before the others.
 	printFirstOpening = `salvor history --partition 0 | awk '$4 == "open" && !count++ {print $1, $2, $3}' | grep .`
 	saveFirstOpening  = printFirstOpening + " >first-opening\n"
@@ -44,6 +47,8 @@ type expectation struct {
 	patterns []string
 	// hasLoad is set if load.json must count no error.
 	hasLoad bool
+	// loadFlags is added to the first load.
+	loadFlags string
 }
 
 var expectations = map[string]expectation{
@@ -53,7 +58,7 @@ var expectations = map[string]expectation{
 	"Bad rolling restart": {verification: checkHistory, patterns: []string{
 		`6 unproven 0 only stale`, `> n2 \d+ committed .*without n2`,
 	}},
-	"Safe rolling restart": {verification: checkHistory, patterns: []string{`n3 holds no role`}, hasLoad: true},
+	"Safe rolling restart": {verification: checkHistory, patterns: []string{`n3 holds no role`}, hasLoad: true, loadFlags: longTimeoutFlag},
 	"Bad sectors":          {verification: checkHistory, patterns: []string{`[1-9]\d* repaired, 0 unrepairable\.`}},
 	"Lost metadata":        {verification: checkHistory, patterns: []string{`6 partitions can be proven, 0 need an approval`}},
 	"No metadata quorum": {verification: checkHistory, patterns: []string{
@@ -132,7 +137,7 @@ func TestInstalledBinary(t *testing.T) {
 		t.Run(title, func(t *testing.T) {
 			t.Parallel()
 			directory := createRehearsalDirectory(t)
-			script := strings.Replace(convertToScript(t, sections[title]), "salvor load ", expected.preparation+"salvor load ", 1)
+			script := strings.Replace(convertToScript(t, sections[title]), "salvor load ", expected.preparation+"salvor load "+expected.loadFlags, 1)
 			output := runScript(t, directory, setup+script+expected.verification)
 			for _, pattern := range expected.patterns {
 				require.Regexp(t, pattern, output)

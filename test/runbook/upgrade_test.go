@@ -47,7 +47,7 @@ restart_with() {
 }
 salvor local up --dir rehearsal --tls --nodes 4 --racks 4 --partitions 16
 salvor upgrade finalize
-salvor load --duration 0 --rate 200 --history history.jsonl --json >load.json 2>load.log &
+salvor load ` + longTimeoutFlag + `--duration 0 --rate 200 --history history.jsonl --json >load.json 2>load.log &
 until grep operations/s load.log; do sleep 0.2; done
 
 restart_with "$next" m0 n0 n1

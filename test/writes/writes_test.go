@@ -2,7 +2,10 @@ package writes
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -11,7 +14,6 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -27,7 +29,10 @@ const (
 	// workerCount is the number of closed loops of each protocol, and cycleCount what each completes in one phase.
 	workerCount = 32
 	cycleCount  = 40
-	waitTimeout = time.Minute
+	// waitTimeout only ends a hang. TestEveryWriteOutlastsTheFaultOfANode in internal/server has the time limits.
+	waitTimeout = 2 * time.Minute
+	// minRESPTimeout is the shortest time after which a node may give up on a command.
+	minRESPTimeout = 2 * time.Second
 	// faultyNode is the first node.
 	faultyNode = "n0"
 )
@@ -60,7 +65,7 @@ func startCluster(t *testing.T, executable string) *testCluster {
 		t.Cleanup(func() { require.NoError(t, respClient.Close()) })
 		c.respClients = append(c.respClients, respClient)
 	}
-	c.goClient, err = client.Open(t.Context(), cluster.GetClusterFile())
+	c.goClient, err = client.Open(t.Context(), cluster.GetClusterFile(), client.WithTimeout(waitTimeout))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, c.goClient.Close()) })
 	return c
@@ -82,42 +87,54 @@ func (c *testCluster) runCycle(ctx context.Context, worker int, key string) (exi
 	return count == 1, err
 }
 
-// testFaultUnderLoad requires that every write of the Go client and through the other nodes succeeds.
+// isRESPTimeout reports whether err can follow from the time limits of a RESP port, which no client can raise. Those are
+// the request timeout, and the gap after which a node takes itself for paused and closes its connections.
+func isRESPTimeout(err error, elapsed time.Duration) bool {
+	_, isNetworkError := errors.AsType[net.Error](err)
+	return elapsed >= minRESPTimeout && (isNetworkError || errors.Is(err, io.EOF) ||
+		slices.ContainsFunc([]string{"TRYAGAIN", "UNKNOWN", "UNAVAILABLE"}, func(class string) bool { return redis.HasErrorPrefix(err, class) }))
+}
+
+// testFaultUnderLoad requires that every write of the Go client succeeds, and every write through the other nodes that is not late.
 func testFaultUnderLoad(t *testing.T, c *testCluster, injectFault func() error) {
 	group, ctx := errgroup.WithContext(t.Context())
 	var isDone atomic.Bool
 	cycleCounts := make([]atomic.Int64, 2*workerCount)
 	for worker := range cycleCounts {
 		group.Go(func() error {
-			for ; !isDone.Load(); cycleCounts[worker].Add(1) {
-				key := fmt.Sprint("key:", worker, ":", cycleCounts[worker].Load())
-				if existed, err := c.runCycle(ctx, worker, key); err != nil || !existed {
+			for attempt := 0; !isDone.Load(); attempt++ {
+				key, startedAt := fmt.Sprint("key:", worker, ":", attempt), time.Now()
+				switch existed, err := c.runCycle(ctx, worker, key); {
+				case err == nil && existed:
+					cycleCounts[worker].Add(1)
+				case worker >= workerCount && isRESPTimeout(err, time.Since(startedAt)):
+					t.Logf("worker %d, key %s: %v", worker, key, err)
+				default:
 					return fmt.Errorf("worker %d, key %s: existed: %v, error: %w", worker, key, existed, err)
 				}
 			}
 			return nil
 		})
 	}
+	defer func() {
+		isDone.Store(true)
+		require.NoError(t, group.Wait())
+	}()
 	waitForCycles := func() {
 		targets := make([]int64, len(cycleCounts))
 		for worker := range targets {
 			targets[worker] = cycleCounts[worker].Load() + cycleCount
 		}
 		for worker, target := range targets {
-			if !assert.Eventually(t, func() bool { return ctx.Err() != nil || cycleCounts[worker].Load() >= target }, waitTimeout, time.Millisecond) {
-				completed := make([]int64, len(targets))
-				for index := range completed {
-					completed[index] = cycleCounts[index].Load() - targets[index] + cycleCount
-				}
-				t.Fatalf("worker %d has completed fewer than %d cycles; the counts of all workers are %v", worker, cycleCount, completed)
+			for count := cycleCounts[worker].Load(); count < target && ctx.Err() == nil; count = cycleCounts[worker].Load() {
+				require.Eventually(t, func() bool { return ctx.Err() != nil || cycleCounts[worker].Load() > count }, waitTimeout, time.Millisecond,
+					"worker %d has completed no cycle", worker)
 			}
 		}
 	}
 	waitForCycles()
 	require.NoError(t, injectFault())
 	waitForCycles()
-	isDone.Store(true)
-	require.NoError(t, group.Wait())
 }
 
 // testUnknownFromIsolatedNode is the first half of row 56. The isolated node's writes wait in its connections.
