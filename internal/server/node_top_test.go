@@ -126,6 +126,6 @@ func testSlowRequestThresholdAppliesWithoutARestart(t *testing.T) {
 	synctest.Wait()
 	log, err := os.ReadFile(c.logFile.Name())
 	require.NoError(t, err)
-	require.Regexp(t, `msg="slow request" operation=set partition=\d key=parcel status=ok seconds=\S+ log_sync_seconds=`, string(log))
+	require.Regexp(t, `msg="slow request" process=n\d operation=set partition=\d key=parcel status=ok seconds=\S+ log_sync_seconds=`, string(log))
 	require.NotContains(t, string(log), "secret")
 }
