@@ -4,8 +4,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/node/pacing"
-	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
+	"github.com/pinecrest-freight/salvor/internal/storage/ioscheduler"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -14,20 +13,14 @@ const (
 	measureInterval = time.Second
 	// A partition's size is reported again once it has changed by 1/sizeChangeDivisor.
 	sizeChangeDivisor = 32
-	// Bursts of live bytes, and merges, leave a rebuild 1/guaranteedRateDivisor of its rate.
-	guaranteedRateDivisor = 2
-	// stalledFloor is that part of the controller's initial rate. A node that stalls cannot measure a lower one.
-	stalledFloor = 2 << 20
 	// maxSharedLatencyCount bounds the latency samples in one message.
 	maxSharedLatencyCount = 4
 )
 
-// budgetState sets the rate of the node's background transfers.
+// budgetState connects the node's ioscheduler.Scheduler to the metadata leader.
 type budgetState struct {
-	controller pacing.Controller
-	// assigned is the newest budget from the metadata leader, and rate the controller's result for applied.
+	// assigned is the newest budget from the leader, and applied the one that the scheduler has.
 	assigned, applied wire.Budget
-	rate              int64
 	freeBytes         int64
 	measureAt         time.Duration
 	// reportedSizes holds the sizes that the current leader has been sent.
@@ -35,60 +28,35 @@ type budgetState struct {
 	copies        copyReportState
 }
 
-func (n *Node) tickBudget(now time.Duration) {
-	state := &n.budget
-	// The leader learns of a rebuild only from the next heartbeat.
-	budget := state.assigned
-	state.applied = budget
-	if budget.Paused {
-		// Only returning copies use the rate. The floor and the activity that the leader reports include the stopped copies.
-		budget.Paused, budget.Active, budget.Floor = false, false, 0
-	}
-	isRebuilding := budget.Active || n.env.Tables.IsRebuilding()
-	budget.Active = isRebuilding || n.env.Tables.IsPacing()
-	inbound, outbound := n.env.Tables.GetTraffic()
-	state.rate = state.controller.UpdateRate(now, budget, pacing.Usage{
-		InboundBytes: inbound.PacedBytes, OutboundBytes: outbound.PacedBytes,
-		LiveInboundBytes: inbound.LiveBytes, LiveOutboundBytes: outbound.LiveBytes,
-		HasSecondCopy: n.env.Tables.HasSecondCopy(), WriteBacklog: n.env.Tables.GetWriteBacklog(),
-		WorkBytes: n.env.Tables.GetWorkBytes(), IsShippingMerge: n.env.Tables.IsShippingMerge(), WallTime: n.driver.GetWallTime(),
-		SharesLink: n.options.SharesHost, ShippingRate: n.env.Tables.Merges.GetShippingRate(now),
+func (n *Node) tickBudget() {
+	tables := n.env.Tables
+	n.budget.applied = n.budget.assigned
+	tables.SetBudget(ioscheduler.Settings{
+		Budget: n.budget.assigned, WallTime: n.driver.GetWallTime(), ShippingRate: tables.Merges.GetShippingRate(n.driver.Now()),
+		SharesLink: n.options.SharesHost,
 	})
-	limits := transfer.Limits{
-		Rate: state.rate, Floor: state.rate, Quantum: state.controller.GetQuantum(), Jitter: state.controller.GetJitter(),
-		OnTransit: state.controller.AddTransit, IsPaused: state.assigned.Paused, IsFixed: budget.FixedRate > 0,
-		WorkRate: state.controller.GetWorkRate(), QuietUntil: state.controller.GetPauseEnd(), HasLiveWrites: state.controller.GetP99() > 0,
-	}
-	if budget.FixedRate == 0 {
-		limits.Rate, limits.Floor = state.rate+state.controller.GetLiveRate(), max(state.rate/guaranteedRateDivisor, budget.Floor)
-		limits.StalledFloor = stalledFloor
-		limits.PacesAll = state.assigned.Active && budget.Active && state.controller.HasCapacity()
-	}
-	n.env.Tables.SetBudget(limits)
 	n.env.CatchUpWindow = 0
-	if isRebuilding || limits.IsFixed {
-		n.env.CatchUpWindow = n.env.Tables.GetRequestSize()
-	}
-	if !isRebuilding && state.assigned.Paused {
-		state.rate = 0
+	if tables.Scheduler.IsRebuilding() || tables.Scheduler.IsFixed() {
+		n.env.CatchUpWindow = tables.Scheduler.Outbound.GetRequestSize()
 	}
 }
 
-// updateBudgetIfDue makes the rebuild yield to the newest live bytes, and answers a new setting or a queue
-// before the next tick.
+// updateBudgetIfDue makes the rebuild yield to the newest live bytes, and applies a new setting before the next tick.
 func (n *Node) updateBudgetIfDue() {
 	if n.options.TakeLiveByteCounts != nil {
-		n.env.Tables.ChargeLive(n.options.TakeLiveByteCounts())
+		inbound, outbound := n.options.TakeLiveByteCounts()
+		n.env.Tables.Scheduler.Inbound.ChargeLive(inbound)
+		n.env.Tables.Scheduler.Outbound.ChargeLive(outbound)
 	}
-	if now := n.driver.Now(); (n.budget.assigned != n.budget.applied || n.budget.controller.IsUpdateDue(now)) && n.isActive() {
-		n.tickBudget(now)
+	if n.budget.assigned != n.budget.applied && n.isActive() {
+		n.tickBudget()
 	}
 }
 
-// shareLatency gives a write's latency to the controller of each member of its write set, with the next message
+// shareLatency gives a write's latency to the scheduler of each member of its write set, with the next message
 // to that member. A node with a full link then sees all its samples rise, and its peers only some of theirs.
 func (n *Node) shareLatency(partition model.PartitionID, latency time.Duration) {
-	n.budget.controller.AddSample(latency)
+	n.env.Tables.Scheduler.AddWriteLatency(latency)
 	if r := n.byPartition[partition]; r != nil {
 		for _, member := range r.GetRecord().WriteSet {
 			if message := n.outboxes.PeekMessage(member.Node); message != nil && len(message.Latencies) < maxSharedLatencyCount {
@@ -99,11 +67,11 @@ func (n *Node) shareLatency(partition model.PartitionID, latency time.Duration) 
 }
 
 func (n *Node) newRebuildReport(now time.Duration) *wire.RebuildReport {
-	state := &n.budget
-	inbound, outbound := n.env.Tables.GetTraffic()
+	state, scheduler := &n.budget, n.env.Tables.Scheduler
+	inbound, outbound := scheduler.Inbound.GetTraffic(), scheduler.Outbound.GetTraffic()
 	report := &wire.RebuildReport{
 		Copies: n.env.Tables.ListCopies(), BytesReceived: inbound.RebuildBytes, BytesSent: outbound.RebuildBytes,
-		Rate: state.rate, LiveP99: int64(state.controller.GetP99()), InConflict: state.controller.IsInConflict(),
+		Rate: scheduler.GetCopyRate(), LiveP99: int64(scheduler.GetWriteP99()), InConflict: scheduler.IsInConflict(),
 	}
 	isMeasuring := now >= state.measureAt
 	if isMeasuring {

@@ -68,3 +68,46 @@ func TestStallsOfTheMachineDoNotCollapseARebuild(t *testing.T) {
 		})
 	}
 }
+
+// The round trip of the noisy links is about 1.6 ms, and each process pauses for a tenth of the time. The source has eight targets.
+func TestLoneSourceReachesTheRateOfItsLinkAtOnce(t *testing.T) {
+	const linkRate, unlimitedRate, hopTime = 330e6, 1e10, 300 * time.Microsecond
+	for name, workload := range map[string]shapedWorkload{
+		"quiet":                {},
+		"noisy":                {extraHopTime: hopTime, meanHopDelay: hopTime, meanPause: 2 * time.Millisecond},
+		"noisy without bursts": {extraHopTime: hopTime, meanHopDelay: hopTime, meanPause: 2 * time.Millisecond, hasNoBurst: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			workload.linkRate, workload.diskRate, workload.hasLoneSource, workload.partitionSize = linkRate, unlimitedRate, true, 4<<20
+			cluster := newShapedCluster(t, workload, 0)
+			baselineP99 := cluster.startRebuild()
+			measureRebuild := func(duration time.Duration) (usedShare, p99Ratio float64) {
+				startBytes := cluster.getMeanReceivedBytes()
+				p99Ratio = float64(cluster.measureP99(duration)) / float64(baselineP99)
+				usedShare = float64((cluster.getMeanReceivedBytes()-startBytes)*shapedNodeCount) / duration.Seconds() / linkRate
+				t.Logf("%.0f%% of the link and %.2f times the write p99 for %v", 100*usedShare, p99Ratio, duration)
+				return usedShare, p99Ratio
+			}
+			startShare, _ := measureRebuild(500 * time.Millisecond)
+			steadyShare, p99Ratio := measureRebuild(2500 * time.Millisecond)
+			require.Greater(t, startShare, 0.6)
+			require.Greater(t, steadyShare, 0.7)
+			require.Less(t, p99Ratio, 1.5)
+		})
+	}
+}
+
+// One request occupies this link for 6.5 ms, and the first rate is twice the link's.
+func TestRebuildDoesNotFloodASlowLink(t *testing.T) {
+	const linkRate, requestTime = 2.5e6, 6500 * time.Microsecond
+	for _, hasLoneSource := range []bool{false, true} {
+		cluster := newShapedCluster(t, shapedWorkload{linkRate: linkRate, diskRate: 1e10, hasLoneSource: hasLoneSource}, 0)
+		cluster.startRebuild()
+		startP99, steadyP99 := cluster.measureP99(2*time.Second), cluster.measureP99(8*time.Second)
+		t.Logf("a write p99 of %v, and then %v", startP99, steadyP99)
+		// Each of the other nodes has two requests in its first window. A write passes five queues.
+		require.Less(t, startP99, (2*shapedNodeCount+5)*requestTime, "lone source %t", hasLoneSource)
+		require.Less(t, steadyP99, 5*requestTime, "lone source %t", hasLoneSource)
+	}
+}

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
-	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
+	"github.com/pinecrest-freight/salvor/internal/storage/ioscheduler"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -28,7 +28,7 @@ func (n *Node) startBulkRequest(caller replica.Caller, request wire.Request) {
 		r.RefuseNewWork(caller, &request, wire.Response{
 			Status: wire.StatusReadOnly, Detail: "a disk of the partition has low space, which is kept for live writes; add nodes or disk space",
 		})
-	case n.env.Tables.GetWorkDelay(transfer.BulkWork) > maxBulkDelay || n.clients.IsOverloaded(caller.Size):
+	case n.env.Tables.Scheduler.GetWorkDelay(ioscheduler.BulkWork) > maxBulkDelay || n.clients.IsOverloaded(caller.Size):
 		r.RefuseNewWork(caller, &request, wire.Response{Status: wire.StatusTryAgain, Overloaded: true, Detail: "the budget of background work is in use"})
 	default:
 		n.paceBulkWork(len(request.Value), func() { n.startRequest(caller, &request, !n.HasLease(), n.IsIsolated()) })
@@ -40,10 +40,10 @@ func (n *Node) finishBulkRequest(caller replica.Caller, response *wire.Response)
 	if caller.Operation == wire.OperationExport {
 		n.paceBulkWork(len(response.Value), func() {})
 	} else if response.Status == wire.StatusOK {
-		response.Overloaded = n.budget.controller.GetP99() > 0
+		response.Overloaded = n.env.Tables.Scheduler.GetWriteP99() > 0
 	}
 }
 
 func (n *Node) paceBulkWork(size int, next func()) {
-	n.env.Tables.PaceWork(transfer.WorkStep{Kind: transfer.BulkWork, Size: int64(size), Floor: minBulkRate}, next)
+	n.env.Tables.Scheduler.PaceWork(ioscheduler.WorkStep{Kind: ioscheduler.BulkWork, Size: int64(size), Floor: minBulkRate}, next)
 }

@@ -163,7 +163,7 @@ func (n *Node) handleAssignment(assignment *wire.Assignment) {
 		lease.applied, n.budget.assigned = assignment.Revision, assignment.Budget
 		defer n.applyCommittedTime(assignment.Time.Committed) // The requests that it releases need the renewal.
 		if previous.Paused != assignment.Budget.Paused || previous.FixedRate != assignment.Budget.FixedRate {
-			n.tickBudget(n.driver.Now()) // Until the next tick, new copies would run at the former rate.
+			n.tickBudget() // Until the next tick, new copies would run at the former rate.
 		}
 	}
 	// The run has applied the renewal's revision, so the renewal counts, from the heartbeat's send time.

@@ -189,7 +189,7 @@ func (n *Node) HandlePeerMessage(from model.NodeID, message wire.Message) {
 
 func (n *Node) handleReplication(from model.NodeID, batch *wire.Replication) {
 	for _, latency := range batch.Latencies {
-		n.budget.controller.AddSample(time.Duration(latency))
+		n.env.Tables.Scheduler.AddWriteLatency(time.Duration(latency))
 	}
 	n.handleMarkExchange(from, &batch.Marks)
 	for index := range batch.Prepares {
@@ -253,7 +253,7 @@ func (n *Node) Tick() {
 			}
 		}
 		n.tickMarks()
-		n.tickBudget(now)
+		n.tickBudget()
 		n.env.Tables.Tick()
 		n.tickHealth(now)
 		n.links.updateLimited(now)

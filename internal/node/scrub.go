@@ -7,8 +7,8 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/storage/ioscheduler"
 	"github.com/pinecrest-freight/salvor/internal/storage/scrub"
-	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -88,7 +88,7 @@ func (n *Node) advanceScrub() {
 			state.isRunning = false
 			plan.finishPartition()
 			n.advanceScrub()
-		}).SetPace(transfer.ScrubWork, rate, rate)
+		}).SetPace(ioscheduler.ScrubWork, rate, rate)
 	}
 }
 
@@ -112,7 +112,7 @@ func (n *Node) startScrub(started *task) {
 	runningCount := 3
 	quarantined := n.scrubQuarantinedTables(false, func() { runningCount-- })
 	tables := n.scrubTables(n.replicas, false, func() { runningCount-- })
-	tables.SetPace(transfer.RequestedScrubWork, math.MaxInt64, requestedScrubFloor)
+	tables.SetPace(ioscheduler.RequestedScrubWork, math.MaxInt64, requestedScrubFloor)
 	tables.SetFileCallback(n.getTableVerifier().MarkVerified)
 	n.scrubNodeFiles(func(counts wire.ScrubCounts, err error) {
 		fileCounts, fileErr = counts, err

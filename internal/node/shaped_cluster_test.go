@@ -12,6 +12,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/meta/rereplication"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
+	"github.com/pinecrest-freight/salvor/internal/storage/ioscheduler"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
@@ -40,6 +41,13 @@ type shapedWorkload struct {
 	// All processes stall together for half of the time, for meanStall on average. They then compete for the processors, which
 	// adds meanHopDelay to each message.
 	meanStall, meanHopDelay time.Duration
+	// extraHopTime is added to each message.
+	extraHopTime time.Duration
+	// hasNoBurst replaces the token buckets by plain queues.
+	hasNoBurst bool
+	// hasLoneSource puts all partitions on node 0, and partitionSize replaces shapedPartitionSize.
+	hasLoneSource bool
+	partitionSize int
 	// makesThirdCopies replaces the second copies.
 	makesThirdCopies bool
 	// isReadOnly hides the latencies from the controllers, as if the live traffic consisted of reads.
@@ -66,12 +74,12 @@ type shapedEvent struct {
 
 // tokenBucket serves its reservations in order.
 type tokenBucket struct {
-	rate    int64
-	emptyAt time.Duration
+	rate               int64
+	burstTime, emptyAt time.Duration
 }
 
 func (b *tokenBucket) reserveBytes(now time.Duration, size int64) (delay time.Duration) {
-	b.emptyAt = max(b.emptyAt, now-shapedBurstTime) + transfer.GetTransferTime(size, b.rate)
+	b.emptyAt = max(b.emptyAt, now-b.burstTime) + ioscheduler.GetTransferTime(size, b.rate)
 	return max(b.emptyAt-now, 0)
 }
 
@@ -128,6 +136,9 @@ func newShapedCluster(t *testing.T, workload shapedWorkload, seed uint64) *shape
 		n := &shapedNode{cluster: c}
 		n.inbound, n.outbound, n.disk.rate = &tokenBucket{rate: c.linkRate}, &tokenBucket{rate: c.linkRate}, c.diskRate
 		n.node.options.SharesHost = c.hostNodeCount > 1
+		if !c.hasNoBurst {
+			n.inbound.burstTime, n.outbound.burstTime, n.disk.burstTime = shapedBurstTime, shapedBurstTime, shapedBurstTime
+		}
 		if int(id)%max(c.hostNodeCount, 1) > 0 {
 			n.inbound, n.outbound = c.nodes[id-1].inbound, c.nodes[id-1].outbound
 		}
@@ -138,7 +149,7 @@ func newShapedCluster(t *testing.T, workload shapedWorkload, seed uint64) *shape
 		n.node.identity.phase, n.node.identity.current.Definition = phaseRegistered, &model.Definition{Version: 3}
 		c.nodes = append(c.nodes, n)
 		n.runPeriodically(TickInterval, func() {
-			n.node.tickBudget(c.now)
+			n.node.tickBudget()
 			n.node.env.Tables.Tick()
 		})
 		n.runPeriodically(shapedCommitInterval, n.commitLog)
@@ -184,12 +195,12 @@ func (c *shapedCluster) measureP99(duration time.Duration) time.Duration {
 
 // startRebuild measures the write p99, and then starts copies without end.
 func (c *shapedCluster) startRebuild() (baselineP99 time.Duration) {
-	value := make([]byte, shapedPartitionSize)
+	value := make([]byte, cmp.Or(c.partitionSize, shapedPartitionSize))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 	manifests := make([]*model.Manifest, shapedNodeCount*shapedCopyCount)
 	for partition := range model.PartitionID(len(manifests)) {
 		request := engine.BuildRequest{Entries: []model.Entry{{Kind: model.EntrySet, Decree: 1, Value: value}}, Position: model.Position{Decree: 1}}
-		c.nodes[partition%shapedNodeCount].node.env.Tables.Build(partition, request, func(manifest *model.Manifest, err error) {
+		c.nodes[c.getSource(partition)].node.env.Tables.Build(partition, request, func(manifest *model.Manifest, err error) {
 			require.NoError(c.t, err)
 			manifests[partition] = manifest
 		})
@@ -205,18 +216,24 @@ func (c *shapedCluster) startRebuild() (baselineP99 time.Duration) {
 	return baselineP99
 }
 
+func (c *shapedCluster) getSource(partition model.PartitionID) int {
+	if c.hasLoneSource {
+		return 0
+	}
+	return int(partition % shapedNodeCount)
+}
+
 // getMeanReceivedBytes returns the rebuild bytes of an average node.
 func (c *shapedCluster) getMeanReceivedBytes() (size int64) {
 	for _, n := range c.nodes {
-		inbound, _ := n.node.env.Tables.GetTraffic()
-		size += inbound.RebuildBytes / shapedNodeCount
+		size += n.node.env.Tables.Scheduler.Inbound.GetTraffic().RebuildBytes / shapedNodeCount
 	}
 	return size
 }
 
 // copyRepeatedly copies partition to the node with the fewest fetches, and deletes it there.
 func (c *shapedCluster) copyRepeatedly(partition model.PartitionID, manifest *model.Manifest) {
-	source := int(partition % shapedNodeCount)
+	source := c.getSource(partition)
 	candidates := slices.DeleteFunc(c.random.Perm(shapedNodeCount), func(index int) bool { return index == source })
 	target := c.nodes[slices.MinFunc(candidates, func(a, b int) int { return c.nodes[a].fetchCount - c.nodes[b].fetchCount })]
 	target.fetchCount++
@@ -248,7 +265,7 @@ func (c *shapedCluster) sendWrites() {
 		if pendingCount--; pendingCount == 0 {
 			c.latencies = append(c.latencies, c.now-start)
 			if !c.isReadOnly {
-				primary.node.budget.controller.AddSample(c.now - start)
+				primary.node.env.Tables.Scheduler.AddWriteLatency(c.now - start)
 			}
 		}
 	}
@@ -287,17 +304,17 @@ func (n *shapedNode) pauseRepeatedly() {
 }
 
 func (n *shapedNode) sendBytes(size int64, arrive func()) {
-	n.cluster.runAfter(n.outbound.reserveBytes(n.Now(), size)+shapedHopTime+n.cluster.drawDuration(shapedHopTime+n.cluster.meanHopDelay), arrive)
+	n.cluster.runAfter(n.outbound.reserveBytes(n.Now(), size)+n.cluster.extraHopTime+shapedHopTime+n.cluster.drawDuration(shapedHopTime+n.cluster.meanHopDelay), arrive)
 }
 
 func (n *shapedNode) sendLive(to *shapedNode, size int64, receive func()) {
-	n.node.env.Tables.ChargeLive(0, size)
+	n.node.env.Tables.Scheduler.Outbound.ChargeLive(size)
 	n.sendBytes(size, func() { to.receiveLive(size, receive) })
 }
 
 func (n *shapedNode) receiveLive(size int64, receive func()) {
 	n.RunAfter(n.inbound.reserveBytes(n.Now(), size), func() {
-		n.node.env.Tables.ChargeLive(size, 0)
+		n.node.env.Tables.Scheduler.Inbound.ChargeLive(size)
 		receive()
 	})
 }

@@ -6,8 +6,8 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
+	"github.com/pinecrest-freight/salvor/internal/storage/ioscheduler"
 	"github.com/pinecrest-freight/salvor/internal/storage/scrub"
-	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
 )
 
 const (
@@ -122,5 +122,5 @@ func (n *Node) verifyTable(r *replica.Replica, file model.TableFile) {
 		finish(isVerified)
 	})
 	floorRate := n.tasks.scrub.verifier.floorRate
-	pass.SetPace(transfer.VerificationWork, max(verificationRate, floorRate), floorRate)
+	pass.SetPace(ioscheduler.VerificationWork, max(verificationRate, floorRate), floorRate)
 }

@@ -25,8 +25,8 @@ var layers = [][]string{
 	{"model", "storage/vfs", "platform/sleep", "platform/zstandard", "platform/memory", "network/resolver", "platform/bufferpool", "platform/poller", "platform/clock"},
 	{"wire", "kv/transaction"},
 	{"network/routepack", "kv/command", "model/config", "meta/confirmation", "node/holder", "meta/detector", "meta/recovery", "meta/placement", "storage/wal", "storage/table", "storage/quarantine", "meta/consensus"},
-	{"storage/archive", "api"},
-	{"storage/transfer", "storage/archive/objectstore", "network/credentials", "node/pacing", "meta/state"},
+	{"storage/archive", "storage/ioscheduler", "api"},
+	{"storage/transfer", "storage/archive/objectstore", "network/credentials", "meta/state"},
 	{"storage/scrub", "storage/mergequeue", "network/discovery"},
 	{"storage/engine"},
 	{"kv", "node/snapshots"},
@@ -145,6 +145,6 @@ func TestProtocolReachesNoIO(t *testing.T) {
 		}
 	}
 	require.Subset(t, reached, []string{
-		"model", "wire", "node/replica", "meta/planner", "meta/reconstruction", "meta/state", "meta/recovery", "meta/placement", "meta/rereplication", "node/pacing", "meta/detector", "meta/clustertime",
+		"model", "wire", "node/replica", "meta/planner", "meta/reconstruction", "meta/state", "meta/recovery", "meta/placement", "meta/rereplication", "storage/ioscheduler", "meta/detector", "meta/clustertime",
 	})
 }

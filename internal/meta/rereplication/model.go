@@ -12,8 +12,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/meta/placement"
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/node/pacing"
-	"github.com/pinecrest-freight/salvor/internal/wire"
+	"github.com/pinecrest-freight/salvor/internal/storage/ioscheduler"
 )
 
 const (
@@ -25,18 +24,15 @@ const (
 	// modelRequestOverhead is the bytes of a request and of its reply's header, for each modelMinRequestSize of blocks
 	// or each millisecond of the link.
 	modelRequestOverhead, modelMinRequestSize = 160, 16 << 10
-	// modelWarmUp is the time in which the controllers measure their baselines.
-	modelWarmUp = 5 * time.Second
 	// modelMaxBacklog is the queue that the transfer windows allow on one link.
-	modelMaxBacklog     = 100 * time.Millisecond
-	modelMaxSampleCount = 16
-	modelMaxDuration    = 24 * time.Hour
-	maxModelNodeCount   = 10_000
-	maxModelPartitions  = 1 << 20
+	modelMaxBacklog    = 100 * time.Millisecond
+	modelMaxDuration   = 24 * time.Hour
+	maxModelNodeCount  = 10_000
+	maxModelPartitions = 1 << 20
 )
 
-// Model is a fluid model of a rebuild that runs the scheduler and one Controller for each node. A write takes
-// WriteLatency on average, plus the queues of the links, disks and processors of its nodes.
+// Model is a fluid model of a rebuild that runs the leader's scheduler. Each node uses ioscheduler.HoldShare of its bottleneck, or
+// its floor, and the write latency is assumed to permit that.
 type Model struct {
 	// LostCount nodes are lost, rack by rack unless IsScattered selects them at random.
 	NodeCount, RackCount, LostCount, PartitionCount int
@@ -49,9 +45,9 @@ type Model struct {
 	// Each node spares CoreCount cores. Copying a GB takes CPUSecondsPerGB, half at each end, which is 0 for no limit.
 	CoreCount, CPUSecondsPerGB float64
 	// WriteRate is the cluster's writes per second, each of WriteSize bytes on the wire.
-	WriteRate, WriteSize   int64
-	WriteLatency, Deadline time.Duration
-	// FixedRate, if positive, replaces the controllers.
+	WriteRate, WriteSize int64
+	Deadline             time.Duration
+	// FixedRate, if positive, replaces the nodes' own rates.
 	FixedRate int64
 }
 
@@ -81,12 +77,9 @@ func (l *modelLink) drainQueue(rate float64) {
 func (l *modelLink) getFreeBytes() float64 { return l.allowance - l.used }
 
 type modelNode struct {
-	controller pacing.Controller
 	// machine is the slower of the disk and the processors, which both directions share.
 	inbound, outbound, machine modelLink
 	copies                     []*modelCopy
-	// secondCopyUntil is just after the last interval in which the node had a part in a second copy.
-	secondCopyUntil time.Duration
 }
 
 type modelCopy struct {
@@ -122,7 +115,7 @@ func (m Model) Run() (ModelResult, error) {
 	nodes := make([]modelNode, liveCount)
 	var demand Demand
 	random := rand.New(rand.NewPCG(1, 1))
-	for elapsed := -modelWarmUp; elapsed < modelMaxDuration; elapsed += modelInterval {
+	for elapsed := time.Duration(0); elapsed < modelMaxDuration; elapsed += modelInterval {
 		if demand == nil || elapsed%modelReportInterval == 0 {
 			demand = m.getDemand(nodes, queue, elapsed)
 		}
@@ -130,14 +123,11 @@ func (m Model) Run() (ModelResult, error) {
 			for index := range nodes {
 				result.LimitingBytes = max(result.LimitingBytes, int64(nodes[index].inbound.total), int64(nodes[index].outbound.total))
 			}
-			result.Seconds = (max(elapsed, 0) + modelControlTime).Seconds()
+			result.Seconds = (elapsed + modelControlTime).Seconds()
 			result.Utilization = float64(result.LimitingBytes) / spare / result.Seconds
 			return result, nil
 		}
-		m.updateRates(nodes, demand, elapsed, spare, random)
-		if elapsed < 0 {
-			continue
-		}
+		m.updateRates(nodes, demand, spare)
 		finished := transferInterval(nodes, float64(m.FixedRate) <= spare, random)
 		for _, ended := range finished {
 			if result.BytesMoved += ended.Size; ended.Kind == SecondCopy {
@@ -260,45 +250,17 @@ func (q *modelQueue) admitCopies(nodes []modelNode) {
 	})
 }
 
-// updateRates ends an interval: it drains the links, gives each controller its samples, and sets the allowances.
-func (m Model) updateRates(nodes []modelNode, demand Demand, elapsed time.Duration, spare float64, random *rand.Rand) {
-	machineRate, delays := m.getMachineRate(), make([]time.Duration, len(nodes))
-	for index := range nodes {
-		for _, link := range []*modelLink{&nodes[index].inbound, &nodes[index].outbound} {
-			link.drainQueue(spare)
-			delays[index] += time.Duration(link.backlog / float64(m.Bandwidth) * float64(time.Second))
-		}
-		for _, pending := range nodes[index].copies {
-			if pending.Kind == SecondCopy {
-				nodes[index].secondCopyUntil, nodes[pending.Source].secondCopyUntil = elapsed+1, elapsed+1
-			}
-		}
-		nodes[index].machine.drainQueue(machineRate)
-		delays[index] += time.Duration(nodes[index].machine.backlog / machineRate * float64(time.Second))
-	}
-	sampleCount := min(int(float64(m.WriteRate)*model.ReplicaCount*modelInterval.Seconds())/len(nodes), modelMaxSampleCount)
+// updateRates ends an interval: it drains the links, and sets the allowances.
+func (m Model) updateRates(nodes []modelNode, demand Demand, spare float64) {
 	for index := range nodes {
 		node := &nodes[index]
-		for range modelMaxSampleCount / 2 {
-			node.controller.AddTransit(delays[index])
-		}
-		for range sampleCount {
-			service := time.Duration(float64(m.WriteLatency) * (1 + random.ExpFloat64()) / 2)
-			node.controller.AddSample(service + delays[index] + max(delays[random.IntN(len(nodes))], delays[random.IntN(len(nodes))]))
-		}
-		budget := wire.Budget{Active: elapsed >= 0, FixedRate: m.FixedRate, LatencyFactor: DefaultLatencyFactor}
-		if budget.Active {
-			budget.Floor = demand[index].GetFloor()
-		}
-		rate := node.controller.UpdateRate(elapsed+modelWarmUp, budget, pacing.Usage{
-			InboundBytes: int64(node.inbound.total - node.inbound.backlog), OutboundBytes: int64(node.outbound.total),
-			WallTime: int64(elapsed + modelWarmUp), HasSecondCopy: elapsed < node.secondCopyUntil && elapsed >= 0,
-		})
-		if elapsed+modelWarmUp < node.controller.GetPauseEnd() {
-			rate = 0
-		}
+		rate := cmp.Or(float64(m.FixedRate), max(ioscheduler.HoldShare*spare, float64(demand[index].GetFloor())))
 		for _, link := range []*modelLink{&node.inbound, &node.outbound} {
-			link.allowance = min(float64(rate)*modelInterval.Seconds(), link.allowance)
+			link.drainQueue(spare)
+			link.allowance = min(rate*modelInterval.Seconds(), link.allowance)
+		}
+		if node.machine.drainQueue(m.getMachineRate()); m.FixedRate == 0 {
+			node.machine.allowance = min(ioscheduler.HoldShare*m.getMachineRate()*modelInterval.Seconds(), node.machine.allowance)
 		}
 	}
 }

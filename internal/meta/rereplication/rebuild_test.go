@@ -136,7 +136,7 @@ func TestBalancingKeepsRacksApart(t *testing.T) {
 func TestModelledControllerBeatsTheFixedRateAndTheDeadline(t *testing.T) {
 	model := Model{
 		NodeCount: 8, RackCount: 4, PartitionCount: 120, SingleCopy: true, PartitionSize: 10e9, Bandwidth: 1.25e9,
-		WriteRate: 18_000, WriteSize: 400, WriteLatency: 2 * time.Millisecond, Deadline: time.Hour,
+		WriteRate: 18_000, WriteSize: 400, Deadline: time.Hour,
 	}
 	controlled, err := model.Run()
 	require.NoError(t, err)

@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -26,7 +25,6 @@ func newRebuildModelCommand() *cobra.Command {
 	set.BoolVar(&model.SingleCopy, "single-copy", false, "leave every partition with one copy, on a surviving node")
 	set.Int64Var(&model.WriteRate, "write-rate", 0, "live writes per second in the whole cluster")
 	set.Int64Var(&model.WriteSize, "write-size", 400, "bytes of one write on the wire")
-	set.DurationVar(&model.WriteLatency, "write-latency", 2*time.Millisecond, "mean write latency without a rebuild")
 	set.DurationVar(&model.Deadline, "deadline", rereplication.DefaultDeadline, "deadline of the rebuild")
 	set.Float64Var(&model.CoreCount, "cores", 4, "cores of each node that live traffic leaves")
 	set.Float64Var(&model.CPUSecondsPerGB, "cpu-per-gb", 4, "CPU seconds to copy one GB, at both ends together")

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/ioscheduler"
 	"github.com/pinecrest-freight/salvor/internal/storage/mergequeue"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
-	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
 )
 
 const (
@@ -90,8 +90,8 @@ func (e *Engine) Compact(partition model.PartitionID, request CompactionRequest,
 func (e *Engine) paceMerge(kind mergequeue.Kind, size int64, next func()) {
 	e.Merges.AddProgress(kind, size, e.Host.Now())
 	rate := e.Merges.GetRate(kind, e.Host.Now())
-	workKind := [...]transfer.WorkKind{mergequeue.Tier: transfer.TierMergeWork, mergequeue.Full: transfer.FullMergeWork}[kind]
-	e.PaceWork(transfer.WorkStep{Kind: workKind, Size: size, Rate: rate, Floor: rate / mergeFloorDivisor}, next)
+	workKind := [...]ioscheduler.WorkKind{mergequeue.Tier: ioscheduler.TierMergeWork, mergequeue.Full: ioscheduler.FullMergeWork}[kind]
+	e.Scheduler.PaceWork(ioscheduler.WorkStep{Kind: workKind, Size: size, Rate: rate, Floor: rate / mergeFloorDivisor}, next)
 }
 
 // planCompaction returns a job without its done. It estimates the size of the job's output.

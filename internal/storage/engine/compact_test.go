@@ -10,9 +10,11 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine/enginetest"
+	"github.com/pinecrest-freight/salvor/internal/storage/ioscheduler"
 	"github.com/pinecrest-freight/salvor/internal/storage/mergequeue"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 func TestCompactionLeavesAFileWithLostRecordsAlone(t *testing.T) {
@@ -87,8 +89,15 @@ func TestCompactionUsesTheBudgetAboveItsFloor(t *testing.T) {
 	for partition := range model.PartitionID(100) {
 		n.Merges.SetBacklog(partition, mergequeue.Backlog{Size: 1}) // The rate is then 1 MiB/s.
 	}
+	var noteRequest func()
+	noteRequest = func() {
+		n.Scheduler.Inbound.NoteRequest(ioscheduler.CopyPriority)
+		n.RunAfter(0, noteRequest)
+	}
+	noteRequest()
 	measureMerge := func(workRate int64) time.Duration {
-		n.SetBudget(transfer.Limits{Rate: 1 << 30, WorkRate: workRate})
+		// A merge gets a sixteenth of a rebuild's rate.
+		n.SetBudget(ioscheduler.Settings{Budget: wire.Budget{FixedRate: 16 * workRate}})
 		var elapsed time.Duration
 		startedAt := n.Host.Now()
 		n.Compact(enginetest.Partition, engine.CompactionRequest{Manifest: manifest, ID: n.Cluster.AllocateID()}, func(_ table.Compaction, err error) {
@@ -98,7 +107,7 @@ func TestCompactionUsesTheBudgetAboveItsFloor(t *testing.T) {
 		n.Cluster.RunFor(time.Minute)
 		return elapsed
 	}
-	unlimited := measureMerge(0)
+	unlimited := measureMerge(1 << 30)
 	require.InEpsilon(t, 2*unlimited, measureMerge(512<<10), 0.2)
 	require.InEpsilon(t, 4*unlimited, measureMerge(1), 0.2, "the floor is a quarter of the rate")
 }

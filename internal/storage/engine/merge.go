@@ -44,9 +44,8 @@ func (e *Engine) runMerge(job *mergeJob) {
 		finished, err = job.merge.Advance()
 		return err
 	}, func(err error) {
-		readBytes, writtenBytes := job.merge.TakeByteCounts()
+		writtenBytes := job.merge.TakeWrittenBytes()
 		if err != nil || job.pace == nil {
-			e.ChargeDisk(writtenBytes, readBytes)
 			e.continueMerge(job, finished, err)
 			return
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/ioscheduler"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -29,7 +30,7 @@ type Pass struct {
 	manager     *transfer.Manager
 	getManifest func(model.PartitionID) *model.Manifest
 	// pace has a Rate of 0 if the pass is not throttled.
-	pace transfer.WorkStep
+	pace ioscheduler.WorkStep
 	// queue holds the partitions that no worker has started, and blockCounts what each has added to the total.
 	queue       []model.PartitionID
 	blockCounts []int64
@@ -70,7 +71,7 @@ func Start(
 	s.losses = map[model.PartitionID]partitionLoss{}
 	if throttled {
 		s.workerCount = 1
-		s.SetPace(transfer.ScrubWork, MinRate, 0)
+		s.SetPace(ioscheduler.ScrubWork, MinRate, 0)
 	}
 	for index, id := range partitions {
 		s.blockCounts = append(s.blockCounts, countBlocks(transfer.ReplaceNil(getManifest(id)).Files...))
@@ -82,9 +83,9 @@ func Start(
 	return s
 }
 
-// SetPace throttles the pass to rate bytes per second. During a rebuild, floor applies only to transfer.RequestedScrubWork.
-func (s *Pass) SetPace(kind transfer.WorkKind, rate, floor int64) {
-	s.pace = transfer.WorkStep{Kind: kind, Rate: max(rate, MinRate), Floor: floor}
+// SetPace throttles the pass to rate bytes per second. During a rebuild, floor applies only to ioscheduler.RequestedScrubWork.
+func (s *Pass) SetPace(kind ioscheduler.WorkKind, rate, floor int64) {
+	s.pace = ioscheduler.WorkStep{Kind: kind, Rate: max(rate, MinRate), Floor: floor}
 }
 
 // SetFileCallback has callback called for each file whose every block is then intact, repaired or known to be lost.
@@ -248,11 +249,11 @@ func (w *scrubWorker) advanceAfterPause(startTime time.Duration, size int64, has
 		w.advance()
 		return
 	}
-	if step.Size = size; m.IsRebuilding() && step.Kind != transfer.RequestedScrubWork {
+	if step.Size = size; m.Scheduler.IsCopying() && step.Kind != ioscheduler.RequestedScrubWork {
 		step.Floor = 0
 	}
-	if !hasRepaired && step.Kind != transfer.RequestedScrubWork {
+	if !hasRepaired && step.Kind != ioscheduler.RequestedScrubWork {
 		step.MinPause = (scrubDutyDivisor - 1) * (m.Host.Now() - startTime)
 	}
-	m.PaceWork(step, w.advance)
+	m.Scheduler.PaceWork(step, w.advance)
 }

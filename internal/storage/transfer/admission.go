@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/ioscheduler"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 )
 
@@ -18,7 +19,7 @@ const (
 )
 
 const (
-	maxRequestSize = 512 << 10
+	maxRequestSize = ioscheduler.MaxRequestSize
 	// nodeWindow bounds the bytes of one class that are requested and not yet written.
 	nodeWindow = 32 << 20
 	// A peer's window bounds the same bytes per peer. It grows while replies arrive within targetLatency,
@@ -39,10 +40,13 @@ type peer struct {
 	lastReplyTime time.Duration
 	// lastRebuildRequest is the node's count of rebuild requests when this peer was last sent one.
 	lastRebuildRequest int64
-	// rebuildDelay is the smoothed time from a rebuild request to its reply, with the wait for the peer's budget.
-	rebuildDelay time.Duration
+	// minLatency is the lowest of the archive's.
+	minLatency time.Duration
 	// transit is that of the last paced request, until the next one reports it to the peer.
 	transit time.Duration
+	// readTime and readSize describe the last paced request that this node has served to the peer.
+	readTime time.Duration
+	readSize int64
 	// suspected is set from a timeout until the next reply.
 	suspected bool
 	isArchive bool
@@ -62,9 +66,12 @@ type admission struct {
 	peer  *peer
 	class trafficClass
 	size  int64
-	// isAnswered is set once receivedSize bytes have arrived.
-	isAnswered, isRebuild bool
-	receivedSize          int64
+	// priority is 0 unless class is pacedClass.
+	priority ioscheduler.Priority
+	// Once the reply has arrived, it has receivedSize bytes of blocks, and has waited at its holder for heldTime.
+	isAnswered   bool
+	receivedSize int64
+	heldTime     time.Duration
 }
 
 // hasWindow reports whether size more bytes may be requested from a node. The minimum size bounds the number of requests.
@@ -77,7 +84,7 @@ func (m *Manager) hasWindow(from *peer, class trafficClass, size int64) bool {
 func (m *Manager) admitRequest(from *peer, class trafficClass, size int64) admission {
 	a := admission{peer: from, class: class, size: max(size, vfs.SectorSize)}
 	if from.isArchive {
-		a.size = max(size, minRebuildRequestSize)
+		a.size = max(size, ioscheduler.MinRequestSize)
 	} else {
 		m.admittedBytes[class] += a.size
 	}
@@ -88,7 +95,7 @@ func (m *Manager) admitRequest(from *peer, class trafficClass, size int64) admis
 func (m *Manager) getFreeWindow(p *peer, class trafficClass) int64 {
 	window := p.window
 	if class == pacedClass {
-		window = min(window, max(m.budget.getBytesIn(peerWindowDuration), 2*m.budget.getRequestSize()))
+		window = min(window, max(m.Scheduler.Inbound.GetWindow(), 2*m.Scheduler.Inbound.GetRequestSize()))
 	}
 	return window - p.admittedBytes[class]
 }

@@ -1,6 +1,7 @@
 package transfer_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -8,28 +9,10 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/engine/enginetest"
+	"github.com/pinecrest-freight/salvor/internal/storage/ioscheduler"
 	"github.com/pinecrest-freight/salvor/internal/storage/transfer"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
-
-func TestCompactionCountsAgainstTheRebuildRateAndDoesNotWaitForIt(t *testing.T) {
-	const keyCount, valueSize = 200, 1000
-	c := enginetest.NewMemoryCluster(t, enginetest.BlockSize, 1)
-	defer c.Close()
-	n := c.Nodes[0]
-	manifest := n.BuildRuns(enginetest.GenerateEntries(keyCount, valueSize, 1), enginetest.GenerateEntries(keyCount, valueSize, 2))
-	start := c.Time
-	const rate = 10 * keyCount * valueSize
-	for _, limits := range []transfer.Limits{{Rate: rate}, {}} {
-		n.SetBudget(limits)
-		mergeStart := c.Time
-		_, applied := n.CompactManifest(manifest).Apply(manifest)
-		require.True(t, applied)
-		require.LessOrEqual(t, c.Time-mergeStart, enginetest.TickInterval, "the timer of the merge's own pace takes one tick")
-	}
-	require.InEpsilon(t, transfer.GetTransferTime(keyCount*valueSize, rate), n.GetRateTimes()[0]-start, 0.2)
-	require.InEpsilon(t, transfer.GetTransferTime(keyCount*valueSize, rate), n.GetRateTimes()[1]-start, 0.2)
-}
 
 func TestRebuildKeepsItsInboundRateWhenAHolderStops(t *testing.T) {
 	const rate = 128 << 10
@@ -40,7 +23,7 @@ func TestRebuildKeepsItsInboundRateWhenAHolderStops(t *testing.T) {
 		require.NoError(t, holder.FetchManifest(manifest, 0, transfer.CatchUp))
 	}
 	for _, n := range c.Nodes {
-		n.SetBudget(transfer.Limits{Rate: rate, Floor: rate / 8})
+		n.SetBudget(ioscheduler.Settings{Budget: wire.Budget{FixedRate: rate}})
 	}
 	start, sizeBySecond := c.Time, map[time.Duration]int{}
 	c.Filter = func(_, _ model.NodeID, message wire.Message) bool {
@@ -56,34 +39,39 @@ func TestRebuildKeepsItsInboundRateWhenAHolderStops(t *testing.T) {
 
 	require.NoError(t, target.FetchManifest(manifest, 0, transfer.Rebuild))
 	for second, size := range sizeBySecond {
-		require.LessOrEqual(t, size, rate+2*transfer.MinRebuildRequestSize, "at %v", second)
+		require.LessOrEqual(t, size, rate+2*ioscheduler.MinRequestSize, "at %v", second)
 	}
-	require.Less(t, c.Time-start, transfer.GetTransferTime(manifest.GetSize(), rate)*3/2)
+	require.Less(t, c.Time-start, ioscheduler.GetTransferTime(manifest.GetSize(), rate)*3/2)
 }
 
-func TestRebuildTakesWhatLiveBytesLeaveAndAtLeastItsFloor(t *testing.T) {
-	const rate, floor = 128 << 10, 32 << 10
-	for liveRate, expectedRate := range map[int64]int64{0: rate, rate / 2: rate / 2, 3 * rate: floor} {
-		for _, isInbound := range []bool{false, true} {
-			c := enginetest.NewMemoryCluster(t, 4<<10, 2)
-			source, target := c.Nodes[0], c.Nodes[1]
-			manifest := source.BuildRuns(enginetest.GenerateEntries(2000, 1000, 1))
-			for _, n := range c.Nodes {
-				n.SetBudget(transfer.Limits{Rate: rate, Floor: floor, Quantum: enginetest.TickInterval / transfer.BurstQuantumCount})
+func TestMergedTablesWaitForTheSchedulerForABoundedTime(t *testing.T) {
+	// Each reply takes its time on a link of this rate. The requests of a Checkpoint have no Priority.
+	for rate, isPacedToTheEnd := range map[int64]bool{400e3: true, 100e3: false} {
+		c := enginetest.NewMemoryCluster(t, 4<<10, 2)
+		manifest := c.Nodes[0].BuildRuns(enginetest.GenerateEntries(2000, 1000, 1))
+		var linkFreeAt, firstUnpacedAt time.Duration
+		c.Filter = func(from, to model.NodeID, message wire.Message) bool {
+			request, isRequest := message.(*wire.BlockRequest)
+			if !isRequest || request.Count == 0 {
+				return true
 			}
-			var chargeLive func()
-			chargeLive = func() {
-				if size := liveRate / int64(time.Second/enginetest.TickInterval); isInbound {
-					target.ChargeLive(size, 0)
-				} else {
-					source.ChargeLive(0, size)
-				}
-				source.RunAfter(0, chargeLive)
+			if request.Priority == 0 {
+				firstUnpacedAt = cmp.Or(firstUnpacedAt, c.Time)
+				return true
 			}
-			chargeLive()
-			require.NoError(t, target.FetchManifest(manifest, 0, transfer.Rebuild))
-			require.InEpsilon(t, transfer.GetTransferTime(manifest.GetSize(), expectedRate), c.Time, 0.3, "live rate %d, inbound %t", liveRate, isInbound)
-			c.Close()
+			linkFreeAt = max(linkFreeAt, c.Time) + ioscheduler.GetTransferTime(request.Count*request.File.BlockSize, rate)
+			c.Nodes[to].RunAfter(linkFreeAt-c.Time, func() { c.Nodes[to].HandleMessage(from, message) })
+			return false
 		}
+		require.NoError(t, c.Nodes[1].FetchManifest(manifest, 0, transfer.MergedTables))
+		if isPacedToTheEnd {
+			require.Zero(t, firstUnpacedAt)
+		} else {
+			require.InEpsilon(t, 15*time.Second, firstUnpacedAt, 0.05)
+			require.InEpsilon(t, 15*time.Second, c.Time, 0.2)
+		}
+		require.False(t, c.Nodes[0].Scheduler.IsCopying())
+		require.Zero(t, c.Nodes[1].GetStats().BytesCopied)
+		c.Close()
 	}
 }

@@ -36,26 +36,6 @@ func (u Urgency) isRebuild() bool { return u <= SecondCopy }
 
 func (u Urgency) isShipping() bool { return u == MergedTables || u == Checkpoint }
 
-const maxPriority = 4
-
-// getPriority returns the Priority of a paced wire.BlockRequest. It follows the order of advancePulls.
-func (u Urgency) getPriority() uint8 {
-	return [...]uint8{Rebuild: 1, LongCatchUp: 1, SecondCopy: 2, MergedTables: 3, CatchUp: 3, Checkpoint: maxPriority}[u]
-}
-
-func (b *budget) isStopped(u Urgency) bool { return b.IsPaused && (u == Rebuild || u == SecondCopy) }
-
-func (b *budget) getClass(u Urgency) trafficClass {
-	switch {
-	case u == Recovery:
-		return urgentClass
-	case u.isRebuild() || u == MergedTables && !b.IsFixed || b.PacesAll:
-		return pacedClass
-	default:
-		return backgroundClass
-	}
-}
-
 const (
 	// maxRunningFetchCount bounds the files of one fetch that are copied at once in the background. Fetches do not share
 	// it, since one whose files no holder has any more runs until it is cancelled.
@@ -115,7 +95,7 @@ func (m *Manager) Fetch(
 	manifest = ReplaceNil(manifest)
 	p := m.getPartition(partition)
 	if p.runningFetchCount == 0 {
-		p.finishTag = m.budget.inbound.RebuildBytes + m.CountMissingBytes(partition, manifest)
+		p.finishTag = m.Scheduler.Inbound.GetTraffic().RebuildBytes + m.CountMissingBytes(partition, manifest)
 	}
 	call := &fetch{unpin: m.PinManifest(partition, manifest)}
 	call.done = func(err error) {

@@ -5,7 +5,7 @@
 // no callback runs before the method that received it has returned.
 //
 // Every block that enters the node passes through a pull (pull.go), and every request of a pull is
-// admitted by admitRequest (admission.go). A rebuild also waits for the budgets of both ends (budget.go).
+// admitted by grantRequest (grants.go). A rebuild also waits for the ioscheduler.Scheduler of both ends.
 package transfer
 
 import (
@@ -14,6 +14,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
+	"github.com/pinecrest-freight/salvor/internal/storage/ioscheduler"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -52,6 +53,7 @@ type ScrubFunc func(partition model.PartitionID, getManifest func(model.Partitio
 type Manager struct {
 	Host       Host
 	Store      *table.Store
+	Scheduler  *ioscheduler.Scheduler
 	partitions map[model.PartitionID]*partitionState
 	stats      Stats
 	scrubFiles ScrubFunc
@@ -88,7 +90,7 @@ type Manager struct {
 // NewManager returns the Manager of store.
 func NewManager(host Host, store *table.Store, scrubFiles ScrubFunc) *Manager {
 	m := &Manager{
-		Host: host, Store: store, scrubFiles: scrubFiles,
+		Host: host, Store: store, Scheduler: ioscheduler.New(host), scrubFiles: scrubFiles,
 		FindArchive:       func(model.PartitionID) *archive.Archive { return nil },
 		flushRepairCounts: map[table.FileKey]int{},
 		FindRestoreSource: func(model.FileID) *archive.Archive { return nil },

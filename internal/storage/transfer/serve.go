@@ -44,7 +44,7 @@ func (m *Manager) serveRequest(from model.NodeID, request *wire.BlockRequest, re
 		return
 	}
 	size, isPaced := span.Count*file.BlockSize, request.Priority > 0
-	m.startReply(request, reply, size)
+	send := m.startReply(from, request, reply, size, receivedAt)
 	readExtents := m.Store.ReadExtents
 	if isPaced {
 		readExtents = m.Store.ReadExtentsInBackground
@@ -64,7 +64,7 @@ func (m *Manager) serveRequest(from model.NodeID, request *wire.BlockRequest, re
 		}
 		// A file that was deleted during the read is not reported as damaged.
 		reply.Presence = min(reply.Presence, m.getReportedPresence(partition, file))
-		m.sendReply(from, request, reply, receivedAt)
+		send()
 		if reply.Presence == wire.FileComplete {
 			m.repairNewBlocks(partition, *file, bad)
 		}

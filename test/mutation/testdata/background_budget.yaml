@@ -1,62 +1,69 @@
 - name: pause_undoes_decreases_for_noise
-  file: node/pacing/limiter.go
-  text: 'l.limit != 0 && l.exceedsBudget(p99, latencyFactor)'
+  file: storage/ioscheduler/latency.go
+  text: 'l.isPaused && l.exceedsBudget(p99, latencyFactor)'
   replacement: 'false'
-  package: node/pacing
+  package: storage/ioscheduler
   test: TestSlowPauseUndoesOnlyTheUnconfirmedDecreases
 
 - name: pauses_renew_the_baseline
-  file: node/pacing/limiter.go
-  text: 'mayPause && rate > 0 &&'
+  file: storage/ioscheduler/latency.go
+  text: 'end.mayPause && end.hasLiveWrites && rate > 0 &&'
   replacement: 'false &&'
-  package: node/pacing
+  package: storage/ioscheduler
   test: TestControllerIgnoresLatencyThatItDoesNotCause
 
 - name: latency_lowers_the_limit
-  file: node/pacing/limiter.go
-  text: 'case decreaseCount > 0:'
+  file: storage/ioscheduler/latency.go
+  text: 'case l.verdicts&3 == 3 && p99 > 0:'
   replacement: 'case false:'
-  package: node/pacing
+  package: storage/ioscheduler
   test: TestCostWithAThresholdIsNotMistakenForNoise
 
-- name: host_measures_its_link_together
-  file: node/budget.go
-  text: 'SharesLink: n.options.SharesHost'
-  replacement: 'SharesLink: false'
+- name: shared_link_raises_no_tolerance
+  file: storage/ioscheduler/congestion.go
+  text: ' && !sample.sharesLink'
+  replacement: ''
   package: node
   test: TestRebuildLeavesRoomForLiveWrites
 
+- name: jitter_restarts_the_search
+  file: storage/ioscheduler/congestion.go
+  text: 'c.capacity < agreementShare*c.confirmedCapacity'
+  replacement: 'false'
+  package: storage/ioscheduler
+  test: TestNoLatencyOfAnotherCauseCollapsesTheRateOfASecondCopy
+
 - name: pause_stops_paced_blocks
-  file: storage/transfer/budget.go
-  text: ', m.budget.QuietUntil)'
-  replacement: ')'
-  package: storage/transfer
-  test: TestPauseStopsPacedBlocksAndWork
+  file: storage/ioscheduler/link.go
+  text: 'quotaDelay = s.latency.getPauseEnd() - now'
+  replacement: ''
+  package: storage/ioscheduler
+  test: TestPauseStopsWorkAndAllButTheUrgentBlocks
 
 - name: work_yields_to_more_urgent_work
-  file: storage/transfer/work.go
+  file: storage/ioscheduler/work.go
   text: 'now < other.readyAt+workTimeout'
   replacement: 'false'
-  package: storage/transfer
-  test: TestWorkSharesTheBudgetByUrgencyAndYieldsToARebuild
+  package: storage/ioscheduler
+  test: TestWorkSharesTheLimitByUrgencyAndYieldsToARebuild
 
 - name: shipping_of_a_merge_is_bounded
   file: storage/transfer/fetch.go
   text: 'call.raiseUrgency(Checkpoint)'
   replacement: ''
   package: storage/transfer
-  test: TestMergedTablesWaitForTheBudgetForABoundedTime
+  test: TestMergedTablesWaitForTheSchedulerForABoundedTime
 
 - name: stalls_do_not_collapse_a_rebuild
-  file: storage/transfer/stalls.go
-  text: 'stall > 0 && '
-  replacement: 'stall < 0 && '
+  file: storage/ioscheduler/link.go
+  text: 'l.congestion.noteLateTimer(l.timerDelay)'
+  replacement: ''
   package: node
   test: TestStallsOfTheMachineDoNotCollapseARebuild
 
 - name: stalls_do_not_raise_a_fixed_rate
-  file: storage/transfer/stalls.go
-  text: ' && b.StalledFloor > 0'
-  replacement: ''
+  file: storage/ioscheduler/link.go
+  text: 'l.quotaFreeAt = max(l.quotaFreeAt, s.clock.Now()-credit)'
+  replacement: 'l.quotaFreeAt = min(l.quotaFreeAt, s.clock.Now()-credit)'
   package: node
   test: TestStallsOfTheMachineDoNotCollapseARebuild

@@ -6,9 +6,9 @@
   package: testing/incident
   test: TestPauseSparesAReturningCopyThatIsFarBehind
 - name: pause_stops_new_copies
-  file: storage/transfer/fetch.go
-  text: 'return b.IsPaused &&'
-  replacement: 'return false &&'
+  file: storage/transfer/grants.go
+  text: 'm.Scheduler.GetSettings().Paused &&'
+  replacement: 'false &&'
   package: testing/incident
   test: TestPauseOutlivesTheLeaderAndSparesAReturningCopy
 - name: new_copy_checks_its_space

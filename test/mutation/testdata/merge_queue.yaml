@@ -125,10 +125,10 @@
   package: testing/incident
   test: TestLowSpaceDoesNotRestartARunningCopy
 - name: low_space_raises_the_shipping_rate
-  file: node/pacing/controller.go
-  text: ', float64(usage.ShippingRate)'
+  file: storage/ioscheduler/scheduler.go
+  text: ', s.settings.ShippingRate'
   replacement: ''
-  package: node/pacing
+  package: storage/ioscheduler
   test: TestOutputOfMergesGetsTheRateThatLowSpaceNeeds
 - name: catch_up_margin_follows_the_fetched_size
   file: storage/engine/space.go

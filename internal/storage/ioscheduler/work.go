@@ -1,4 +1,4 @@
-package transfer
+package ioscheduler
 
 import (
 	"cmp"
@@ -26,13 +26,8 @@ const (
 const (
 	// During a rebuild each kind gets its floor, or 1/rebuildShareDivisor of the rebuild's rate.
 	rebuildShareDivisor = 16
-	// maxWorkLag is how much of a delay a kind makes up for.
-	maxWorkLag = 100 * time.Millisecond
 	// A kind keeps its part of the budget for workTimeout after its pause.
 	workTimeout = 250 * time.Millisecond
-	// Beside live writes, a requested scrub or bulk work starts at its floor and doubles its rate in scrubDoublingTime. It starts on all
-	// nodes at once, and the latency limit takes seconds to fall from an unlimited rate.
-	scrubDoublingTime = time.Second
 	// minWorkRate is the least floor.
 	minWorkRate = 64 << 10
 )
@@ -54,42 +49,31 @@ type workPacer struct {
 	// rate applied to the last step, whose pause ends at readyAt. totalBytes counts all steps.
 	rate, totalBytes int64
 	readyAt          time.Duration
-	// startedAt is the first step after scrubDoublingTime without any.
-	startedAt time.Duration
 }
 
-// PaceWork charges step to the budget, and calls next when that permits a further step.
-func (m *Manager) PaceWork(step WorkStep, next func()) {
-	b, now := &m.budget, m.Host.Now()
-	freeRate := cmp.Or(b.WorkRate, math.MaxInt64)
-	for _, other := range b.work[:step.Kind] {
+// PaceWork counts step, and calls next when a further step may run.
+func (s *Scheduler) PaceWork(step WorkStep, next func()) {
+	now, freeRate := s.clock.Now(), int64(math.MaxInt64)
+	if s.HasLiveWrites() {
+		freeRate = int64(s.latency.limit)
+	}
+	for _, other := range s.work[:step.Kind] {
 		if now < other.readyAt+workTimeout {
 			freeRate = max(freeRate-other.rate, 0)
 		}
 	}
-	if m.IsRebuilding() {
-		freeRate = min(freeRate, b.Rate/rebuildShareDivisor)
+	if s.IsCopying() {
+		freeRate = min(freeRate, s.GetCopyRate()/rebuildShareDivisor)
 	}
-	pacer := &b.work[step.Kind]
-	if pacer.totalBytes == 0 || now > pacer.readyAt+scrubDoublingTime {
-		pacer.startedAt = now
-	}
-	if (step.Kind == RequestedScrubWork || step.Kind == BulkWork) && b.HasLiveWrites {
-		if ramp := float64(step.Floor) * math.Exp2(float64(now-pacer.startedAt)/float64(scrubDoublingTime)); ramp < float64(freeRate) {
-			freeRate = int64(ramp)
-		}
-	}
+	pacer := &s.work[step.Kind]
 	pacer.rate = min(max(freeRate, step.Floor, minWorkRate), cmp.Or(step.Rate, math.MaxInt64))
 	pacer.totalBytes += step.Size
 	// The step has already used part of its interval.
-	pacer.readyAt = max(pacer.readyAt+GetTransferTime(step.Size, pacer.rate), now-maxWorkLag)
-	m.chargeRate(&b.outbound, step.Size)
-	if step.Kind <= FullMergeWork {
-		m.chargeRate(&b.inbound, step.Size)
-	}
-	m.Host.RunAfter(max(pacer.readyAt-now, step.MinPause), func() {
-		if delay := b.QuietUntil - m.Host.Now(); delay > 0 {
-			m.Host.RunAfter(delay, next)
+	pacer.readyAt = max(pacer.readyAt+GetTransferTime(step.Size, pacer.rate), now-maxCredit)
+	s.clock.RunAfter(max(pacer.readyAt-now, step.MinPause), func() {
+		now := s.clock.Now()
+		if s.advanceSlot(now); s.latency.getPauseEnd() > now {
+			s.clock.RunAfter(s.latency.getPauseEnd()-now, next)
 		} else {
 			next()
 		}
@@ -97,13 +81,12 @@ func (m *Manager) PaceWork(step WorkStep, next func()) {
 }
 
 // GetWorkDelay returns how long the earlier steps of kind delay a further one.
-func (m *Manager) GetWorkDelay(kind WorkKind) time.Duration {
-	return m.budget.work[kind].readyAt - m.Host.Now()
+func (s *Scheduler) GetWorkDelay(kind WorkKind) time.Duration {
+	return s.work[kind].readyAt - s.clock.Now()
 }
 
-// GetWorkBytes returns the total Size of all steps.
-func (m *Manager) GetWorkBytes() (total int64) {
-	for _, pacer := range m.budget.work {
+func (s *Scheduler) getWorkBytes() (total int64) {
+	for _, pacer := range s.work {
 		total += pacer.totalBytes
 	}
 	return total

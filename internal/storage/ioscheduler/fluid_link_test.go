@@ -1,6 +1,7 @@
-package pacing
+package ioscheduler
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -19,9 +20,38 @@ const (
 	testWarmUp, testDuration  = 5 * time.Second, time.Minute
 )
 
+// testClock runs its timers in order when it advances.
+type testClock struct {
+	now    time.Duration
+	timers []testTimer
+}
+
+type testTimer struct {
+	dueAt    time.Duration
+	callback func()
+}
+
+func (c *testClock) Now() time.Duration { return c.now }
+
+func (c *testClock) RunAfter(delay time.Duration, callback func()) {
+	index, _ := slices.BinarySearchFunc(c.timers, c.now+delay+1, func(timer testTimer, dueAt time.Duration) int { return cmp.Compare(timer.dueAt, dueAt) })
+	c.timers = slices.Insert(c.timers, index, testTimer{c.now + delay, callback})
+}
+
+func (c *testClock) runFor(duration time.Duration) {
+	end := c.now + duration
+	for len(c.timers) > 0 && c.timers[0].dueAt <= end {
+		timer := c.timers[0]
+		c.timers, c.now = c.timers[1:], timer.dueAt
+		timer.callback()
+	}
+	c.now = end
+}
+
 // testLink is a link with one live write each millisecond, and a sender that uses its whole rate.
 type testLink struct {
-	controller    Controller
+	testClock
+	scheduler     *Scheduler
 	floor         int64
 	hasSecondCopy bool
 	// getRateDelay, which may be nil, is a cost of the rate that delays every tenth write and forms no queue.
@@ -38,7 +68,11 @@ type testLink struct {
 }
 
 func (l *testLink) run() *testLink {
-	usage := Usage{HasSecondCopy: l.hasSecondCopy}
+	l.scheduler = New(l)
+	link, priority := &l.scheduler.Inbound, CopyPriority
+	if l.hasSecondCopy {
+		priority = SecondCopyPriority
+	}
 	var rate int64
 	var backlog float64
 	for elapsed := -testWarmUp; elapsed < testDuration; elapsed += time.Millisecond {
@@ -58,7 +92,7 @@ func (l *testLink) run() *testLink {
 		}
 		carried := min(backlog, capacity/1000)
 		// The transfer's windows bound the queue.
-		backlog, usage.InboundBytes = min(backlog-carried, capacity/50), usage.InboundBytes+int64(carried)
+		backlog = min(backlog-carried, capacity/50)
 		queueDelay := time.Duration(backlog / capacity * float64(time.Second))
 		if queueDelay > testLatency/4 {
 			l.delayedCount++
@@ -67,14 +101,16 @@ func (l *testLink) run() *testLink {
 		if l.getWriteDelay != nil && elapsed >= 0 {
 			writeDelay = l.getWriteDelay(elapsed)
 		}
-		l.controller.AddSample(latency + queueDelay + writeDelay)
-		l.controller.AddTransit(latency + queueDelay - testLatency + testTransit)
-		if now := elapsed + testWarmUp; l.controller.IsUpdateDue(now) {
-			usage.WallTime = int64(now)
-			rate = l.controller.UpdateRate(now, wire.Budget{Active: elapsed >= 0, Floor: l.floor, LatencyFactor: latencyFactor}, usage)
-			if now < l.controller.GetPauseEnd() {
-				rate = 0
-			}
+		if l.now = elapsed + testWarmUp; l.now%(100*time.Millisecond) == 0 {
+			l.scheduler.Configure(Settings{Budget: wire.Budget{Active: elapsed >= 0, Floor: l.floor, LatencyFactor: latencyFactor}, WallTime: int64(l.now)})
+		}
+		l.scheduler.AddWriteLatency(latency + queueDelay + writeDelay)
+		if link.CountBlocks(priority, int64(carried)); carried > 0 {
+			link.NoteRequest(priority)
+			link.AddTransit(latency+queueDelay-testLatency+testTransit, int64(carried))
+		}
+		if rate = min(link.getRate(), cmp.Or(l.scheduler.getQuota(priority), maxRate)); link.GetDelay(priority, 0) > 0 {
+			rate = 0
 		}
 	}
 	return l
@@ -92,7 +128,7 @@ func TestControllerStaysNearTheCapacityAndDelaysFewWrites(t *testing.T) {
 	link := (&testLink{floor: 1e6}).run()
 	require.InEpsilon(t, 0.92*testCapacity, link.getMeanRate(3*time.Second, testDuration), 0.07)
 	require.Less(t, link.delayedCount, len(link.rates)/100)
-	require.False(t, link.controller.IsInConflict())
+	require.False(t, link.scheduler.IsInConflict())
 }
 
 func TestControllerFollowsAChangeOfTheCapacity(t *testing.T) {
@@ -120,7 +156,7 @@ func TestControllerKeepsItsRateThroughShortPauses(t *testing.T) {
 func TestControllerKeepsTheDeadlineAndReportsTheConflict(t *testing.T) {
 	link := (&testLink{floor: 2 * testCapacity}).run()
 	require.GreaterOrEqual(t, slices.Min(link.rates), link.floor)
-	require.True(t, link.controller.IsInConflict())
+	require.True(t, link.scheduler.IsInConflict())
 }
 
 func TestControllerIgnoresLatencyThatItDoesNotCause(t *testing.T) {
@@ -187,15 +223,3 @@ func TestLimiterSlowsOnlyThirdCopiesForACostThatFormsNoQueue(t *testing.T) {
 }
 
 const latencyFactor = 1.2
-
-func TestOutputOfMergesGetsTheRateThatLowSpaceNeeds(t *testing.T) {
-	for shippingRate, expectedRate := range map[int64]int64{0: minShippingRate, 3 * minShippingRate: 3 * minShippingRate} {
-		var controller Controller
-		controller.resetAt, controller.capacity.spareRate, controller.limiter.limit = time.Hour, maxRate, minLimit
-		for range minWindowSampleCount {
-			controller.AddSample(time.Millisecond)
-		}
-		usage := Usage{IsShippingMerge: true, ShippingRate: shippingRate}
-		require.Equal(t, expectedRate, controller.UpdateRate(time.Second, wire.Budget{LatencyFactor: 1.5}, usage))
-	}
-}

@@ -1,8 +1,7 @@
-package pacing
+package ioscheduler
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -18,13 +17,13 @@ func getSteepRateDelay(rate int64) time.Duration {
 func TestThirdCopyMeetsALatencyBudgetFarBelowTheCapacity(t *testing.T) {
 	link := (&testLink{getRateDelay: getSteepRateDelay}).run()
 	require.InEpsilon(t, 0.1*testCapacity, link.getMeanRate(5*time.Second, testDuration), 0.2)
-	require.False(t, link.controller.IsInConflict())
+	require.False(t, link.scheduler.IsInConflict())
 }
 
 func TestThirdCopyOverTheLatencyBudgetKeepsItsLowestRateAndReportsIt(t *testing.T) {
 	link := (&testLink{getRateDelay: func(rate int64) time.Duration { return 10 * getSteepRateDelay(rate) }}).run()
 	require.InEpsilon(t, minLimit, link.getMeanRate(40*time.Second, testDuration), 0.3)
-	require.True(t, link.controller.IsInConflict())
+	require.True(t, link.scheduler.IsInConflict())
 }
 
 // A cost that a small decrease does not lower is no noise, since it ends in a pause.
@@ -36,8 +35,8 @@ func TestCostWithAThresholdIsNotMistakenForNoise(t *testing.T) {
 }
 
 func TestSecondCopyOverTheLatencyBudgetReportsIt(t *testing.T) {
-	require.True(t, (&testLink{getRateDelay: getSteepRateDelay, hasSecondCopy: true}).run().controller.IsInConflict())
-	require.False(t, (&testLink{hasSecondCopy: true}).run().controller.IsInConflict())
+	require.True(t, (&testLink{getRateDelay: getSteepRateDelay, hasSecondCopy: true}).run().scheduler.IsInConflict())
+	require.False(t, (&testLink{hasSecondCopy: true}).run().scheduler.IsInConflict())
 }
 
 func TestStallsThatStartWithTheRebuildDoNotCollapseItsRate(t *testing.T) {
@@ -58,45 +57,71 @@ func TestStallsThatStartWithTheRebuildDoNotCollapseItsRate(t *testing.T) {
 	}
 }
 
+// endTestSlot ends a slot in which work ran at rate, and every write took latency.
+func endTestSlot(l *latencyLoop, rate float64, latency time.Duration) {
+	end := l.start
+	end.now, end.hasLiveWrites, end.mayPause, end.latencyFactor = end.now+slotDuration, true, true, latencyFactor
+	end.wallTime, end.backgroundBytes = end.now, end.backgroundBytes+int64(rate*slotDuration.Seconds())
+	for range minSampleCount {
+		l.addSample(end.now, latency)
+	}
+	l.endSlot(end)
+	l.isPaused = false
+}
+
+func endTestPause(l *latencyLoop, latency time.Duration) {
+	l.isPaused = true
+	endTestSlot(l, 0, latency)
+}
+
 func TestSlowPauseUndoesOnlyTheUnconfirmedDecreases(t *testing.T) {
-	for fastPauseCount, expectedLimit := range map[int]float64{0: testCapacity, 10: 0.66 * testCapacity} {
-		l := limiter{quietP99s: []time.Duration{testLatency, testLatency}}
+	for fastPauseCount, expectedLimit := range map[int]float64{0: testCapacity, 1: decreaseFactor * decreaseFactor * testCapacity} {
+		l := latencyLoop{limit: testCapacity}
+		endTestPause(&l, testLatency)
 		for range 3 {
-			l.addVerdict(true, testCapacity, true)
+			endTestSlot(&l, l.limit, 2*testLatency)
 		}
 		for range fastPauseCount {
-			l.addQuietP99(testLatency, latencyFactor)
+			endTestPause(&l, testLatency)
 		}
-		l.addQuietP99(2*testLatency, latencyFactor)
+		endTestPause(&l, 2*testLatency)
 		require.InEpsilon(t, expectedLimit, l.limit, 0.01)
 	}
 }
 
 func TestLimitRecoversQuicklyOnlyFromItsMinimum(t *testing.T) {
 	for rate, expectedFactor := range map[float64]float64{minLimit: rampFactor, 8 * minLimit: increaseFactor} {
-		var l limiter
+		l := latencyLoop{limit: rate}
+		endTestPause(&l, testLatency)
 		for range 2 {
-			l.addVerdict(true, rate, true)
+			endTestSlot(&l, rate, 2*testLatency)
 		}
 		limit := l.limit
-		l.addVerdict(false, limit, true)
+		endTestSlot(&l, limit, testLatency)
 		require.InEpsilon(t, expectedFactor*limit, l.limit, 0.001)
 	}
 }
 
 // A node with constant merges has no slot without work, and pauses only every 32 s.
 func TestBaselineOfAPastOverloadYieldsToFasterWritesBesideWork(t *testing.T) {
-	const latencyFactor = 1.5
-	for busyLatency, expectedBaseline := range map[time.Duration]time.Duration{testLatency: testLatency, 8 * testLatency: 10 * testLatency} {
-		l := limiter{quietP99s: slices.Repeat([]time.Duration{10 * testLatency}, maxQuietSlotCount)}
-		for slot := range 2 * busySlotCount {
-			for range minWindowSampleCount {
-				l.addSample(busyLatency)
-			}
-			now := time.Duration(slot+1) * slotDuration
-			l.update(usageMark{Usage{WorkBytes: int64(now), WallTime: int64(now)}, now}, latencyFactor, testCapacity, false)
+	for _, busyLatency := range []time.Duration{testLatency, 8 * testLatency} {
+		l := newLatencyLoop()
+		for range quietSlotCount {
+			endTestPause(&l, 10*testLatency)
 		}
-		require.False(t, l.exceedsBudget(expectedBaseline*14/10, latencyFactor))
-		require.True(t, l.exceedsBudget(expectedBaseline*16/10, latencyFactor), "p99 beside work %v", busyLatency)
+		for range recentSlotCount {
+			endTestSlot(&l, testCapacity, busyLatency)
+		}
+		require.False(t, l.exceedsBudget(busyLatency*11/10, latencyFactor))
+		require.True(t, l.exceedsBudget(busyLatency*13/10, latencyFactor), "p99 beside work %v", busyLatency)
 	}
+}
+
+func TestUnusedLimitReturnsToItsInitialValue(t *testing.T) {
+	l := latencyLoop{limit: testCapacity}
+	for range time.Minute / slotDuration {
+		endTestSlot(&l, 0, testLatency)
+	}
+	require.InEpsilon(t, initialLimit, l.limit, 0.05)
+	require.True(t, l.isRamping)
 }
