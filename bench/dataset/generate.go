@@ -27,7 +27,7 @@ func generateTables(directory string, arguments []string) {
 	}
 	runs, keyCount := generated.PlanRuns(*megabytes*1e6, *hasOptionalRun)
 	if *isMerged {
-		runs, keyCount = runs[len(runs)-1:], *megabytes*1e6/generated.StoredRecordSize
+		runs, keyCount = generated.PlanMergedRun(*megabytes * 1e6)
 	}
 	if keyCount *= float64(len(keyIndexes)); *megabytes < 1 || keyCount > math.MaxUint32 {
 		log.Fatalf("-megabytes is %v, expected at least 1, and at most %d keys in all", *megabytes, uint32(math.MaxUint32))

@@ -32,7 +32,7 @@ func newFixture(t *testing.T) *fixture {
 	require.NoError(t, os.WriteFile(f.scratchPath, make([]byte, 3*vfs.SectorSize), 0o600))
 	require.NoError(t, os.Mkdir(filepath.Join(f.directory, "tables"), 0o700))
 
-	runs, keyCount := generated.PlanRuns(testPartitionSize, false)
+	runs, keyCount := generated.PlanMergedRun(testPartitionSize)
 	keyIndexes := make([][]uint32, testPartition+1)
 	for index := range uint32(keyCount) {
 		keyIndexes[testPartition] = append(keyIndexes[testPartition], index)

@@ -4,7 +4,7 @@
 // so names, descriptors and directory syncs are real too. Its reads go to the template with O_DIRECT, and get the digest tree of their
 // partition. Its writes go to a circular scratch file, and a bitmap notes them. All other files are untouched.
 //
-// It cannot show that a copy is durable, allocation on a full file system, a merge of the largest runs, or damage. A partial table
+// It cannot show that a copy is durable, allocation on a full file system, a merge of large runs, or damage. A partial table
 // is empty after a restart.
 package emulated
 
@@ -48,11 +48,12 @@ type templateTable struct {
 }
 
 // GenerateTemplate writes a partition of about size bytes to directory, unless that has one. The content depends only on size.
+// It is one run, because the output of a merge is real: newer runs would be merged, and fill the real disk within minutes.
 func GenerateTemplate(directory string, size int64) {
 	if _, err := os.Stat(filepath.Join(directory, descriptorsFile)); err == nil {
 		return
 	}
-	runs, keyCount := generated.PlanRuns(float64(size), false)
+	runs, keyCount := generated.PlanMergedRun(float64(size))
 	if keyCount < 1 || keyCount > math.MaxUint32 {
 		log.Fatalf("a partition of %d bytes has %.0f keys, expected 1 to %d", size, keyCount, uint32(math.MaxUint32))
 	}

@@ -37,7 +37,7 @@ func TestOnlyTheOptionalRunMakesAMergeDue(t *testing.T) {
 			runs, keyCount := PlanRuns(size, hasOptionalRun)
 			manifest := &model.Manifest{}
 			for _, run := range runs {
-				manifest.Files = append(manifest.Files, model.TableFile{SSTableSize: int64(keyCount) * StoredRecordSize / int64(run.Divisor)})
+				manifest.Files = append(manifest.Files, model.TableFile{SSTableSize: int64(keyCount) * storedRecordSize / int64(run.Divisor)})
 			}
 			var expected []model.TableFile
 			if hasOptionalRun {

@@ -20,8 +20,8 @@ const (
 	keyPrefix = "parcel:"
 	KeySize   = len(keyPrefix) + 16
 	ValueSize = 256
-	// StoredRecordSize is the measured size of a record in a table, with its share of the index, the filter and the digests.
-	StoredRecordSize = 292
+	// storedRecordSize is the measured size of a record in a table, with its share of the index, the filter and the digests.
+	storedRecordSize = 292
 )
 
 // Dataset determines every generated record.

@@ -42,7 +42,12 @@ func PlanRuns(size float64, hasOptionalRun bool) (runs []SortedRun, keyCount flo
 	if hasOptionalRun { // It repeats values of the oldest run, so that no answer depends on its presence.
 		runs = append(runs, SortedRun{Sequence: OptionalSequence, Divisor: uint64(1 / (mergeDueShare - newerShare)), Version: oldestSequence})
 	}
-	return append(runs, SortedRun{Sequence: oldestSequence, Divisor: 1, Version: oldestSequence}), size / StoredRecordSize / (1 + newerShare)
+	return append(runs, SortedRun{Sequence: oldestSequence, Divisor: 1, Version: oldestSequence}), size / storedRecordSize / (1 + newerShare)
+}
+
+// PlanMergedRun is PlanRuns for a partition just after a full merge, which has one run and no garbage.
+func PlanMergedRun(size float64) (runs []SortedRun, keyCount float64) {
+	return []SortedRun{{Sequence: oldestSequence, Divisor: 1, Version: oldestSequence}}, size / storedRecordSize
 }
 
 // WriteTables writes the tables of each partition, which has the keys of its element of keyIndexes, and returns them in the
