@@ -37,7 +37,7 @@ func TestExportAndImportKeepEveryKey(t *testing.T) {
 			score := rapid.OneOf(rapid.Just("inf"), rapid.Map(rapid.Float64(), func(score float64) string { return strconv.FormatFloat(score, 'g', -1, 64) }))
 			source.runCommand(rapid.SampledFrom([][]string{
 				{"SET", key, item}, {"HSET", key, item, key}, {"LPUSH", key, item}, {"RPUSH", key, item, item}, {"SADD", key, item},
-				{"ZADD", key, score.Draw(t, "score"), item}, {"DEL", key}, {"LPOP", key}, {"SREM", key, item}, {"PEXPIREAT", key, "5000"},
+				{"ZADD", key, score.Draw(t, "score"), item}, {"DEL", key}, {"LPOP", key}, {"SREM", key, item}, {"PEXPIREAT", key, "1900000000000"},
 			}).Draw(t, "command")...)
 		}
 		runCount++

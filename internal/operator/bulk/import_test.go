@@ -18,15 +18,15 @@ func TestImportAcceptsJSONLinesAsEditorsSaveThem(t *testing.T) {
 	s := newMemoryStore(t, model.KeyHashSlot, 4)
 	result := s.requireImport(writeInput(t, byteOrderMark+`{"key":"a","value":"C:\\x \u00e9\ud83d\ude00"}`+"\r\n\r\n \t\n"+
 		`{ "value": {"base64":"/wA="}, "key": {"base64":"AP8="}, "expires_at_ms": null }`+"\n"+
-		`{"key":"z","type":"zset","value":{"low":"-inf","high":1.5},"expires_at_ms":5000}`+"\n"+
+		`{"key":"z","type":"zset","value":{"low":"-inf","high":1.5},"expires_at_ms":1900000000000.0}`+"\n"+
 		`{"key":"h","type":"hash","value":[["f","1"],["f",2]]}`+"\n"+
-		`{"key":"expired","value":"","expires_at_ms":999}`+"\n"+
+		`{"key":"expired","value":"","expires_at_ms":1.6e12}`+"\n"+
 		`{"key":17,"value":18}`), writeInput(t, ""))
 	require.Equal(t, []int64{6, 5, 1}, []int64{result.KeyCount, result.ImportedCount, result.ExpiredCount})
 	require.Equal(t, `$11 C:\x é😀`, s.runCommand("GET", "a"))
 	require.Equal(t, "$2 \xff\x00", s.runCommand("GET", "\x00\xff"))
 	require.Equal(t, "*4 $3 low $4 -inf $4 high $3 1.5", s.runCommand("ZRANGE", "z", "0", "-1", "WITHSCORES"))
-	require.Equal(t, ":5000", s.runCommand("PEXPIRETIME", "z"))
+	require.Equal(t, ":1900000000000", s.runCommand("PEXPIRETIME", "z"))
 	require.Equal(t, "*2 $1 f $1 2", s.runCommand("HGETALL", "h"))
 	require.Equal(t, ":0", s.runCommand("EXISTS", "expired"))
 	require.Equal(t, "$2 18", s.runCommand("GET", "17"))
@@ -44,16 +44,20 @@ func TestBadRecordIsNamedAndNothingIsImported(t *testing.T) {
 		`{"key":"a","value":null}`:        "expected a string",
 		`{"key":"a","value":["1"]}`:       "expected a string",
 		`{"key":"a","value":"1","ttl":5}`: `field "ttl"`,
-		`{"key":"a","value":"1","type":"stream"}`:           "expected string, hash",
-		`{"key":"a","value":"1","expires_at_ms":-1}`:        "negative",
-		`{"key":"a","value":"\udc80"}`:                      "not valid UTF-8",
-		"{\"key\":\"a\",\"value\":\"\xff\"}":                "not valid UTF-8",
-		`{"key":"a","value":{"base64":"*"}}`:                "base64",
-		`{"key":"a","type":"set","value":[]}`:               "no element",
-		`{"key":"a","type":"hash","value":[["f"]]}`:         "array of pairs",
-		`{"key":"a","type":"zset","value":{"m":"nan"}}`:     "not a number",
-		`{"key":"a","type":"list","value":[1],"more":true}`: "is not part 1",
-		`{"key":"a","key":"b","value":""}`:                  "is repeated",
+		`{"key":"a","value":"1","type":"stream"}`:              "expected string, hash",
+		`{"key":"a","value":"1","expires_at_ms":-1}`:           "negative",
+		`{"key":"a","value":"1","expires_at_ms":1900000000}`:   "probably in seconds",
+		`{"key":"a","value":"1","expires_at_ms":1900000000.5}`: "probably in seconds",
+		`{"key":"a","value":"1","expires_at_ms":"soon"}`:       "expected a Unix time in milliseconds",
+		`{"key":"a","value":"1","expires_at_ms":1e19}`:         "expected a Unix time in milliseconds",
+		`{"key":"a","value":"\udc80"}`:                         "not valid UTF-8",
+		"{\"key\":\"a\",\"value\":\"\xff\"}":                   "not valid UTF-8",
+		`{"key":"a","value":{"base64":"*"}}`:                   "base64",
+		`{"key":"a","type":"set","value":[]}`:                  "no element",
+		`{"key":"a","type":"hash","value":[["f"]]}`:            "array of pairs",
+		`{"key":"a","type":"zset","value":{"m":"nan"}}`:        "not a number",
+		`{"key":"a","type":"list","value":[1],"more":true}`:    "is not part 1",
+		`{"key":"a","key":"b","value":""}`:                     "is repeated",
 		`{"key":"a","type":"set","value":[1],"more":true}` + "\n" + `{"key":"a","value":""}` + "\n" + `{"key":"a","type":"set","value":[2],"part":1}`: "is not part 1",
 		`{"key":"a","type":"list","value":[1],"part":1}`:             "no earlier part",
 		`{"key":{"base64":"AAD+U0xWUvg="},"value":""}`:               "reserved",

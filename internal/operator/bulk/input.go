@@ -112,6 +112,9 @@ func (s *segment) visitRecords(visit func(r *record, position int64, err error))
 		if err == nil {
 			err = current.validate()
 		}
+		if err == nil && !s.isBinary {
+			err = checkExpiryUnit(current.expiresAt)
+		}
 		visit(&current, position, err)
 	}
 	if s.isBinary {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"unicode/utf16"
@@ -163,6 +164,30 @@ func splitJSONFields(line []byte) (map[string]json.RawMessage, error) {
 	return fields, nil
 }
 
+// minJSONExpiry is in March 1973. As a Unix time in seconds it is in the year 5138, and as a time to live it exceeds three years.
+const minJSONExpiry = 100_000_000_000
+
+// parseJSONExpiry accepts any JSON number, since many tools write a time as a float. It rounds a fraction up.
+func parseJSONExpiry(encoded []byte) (model.ClusterTime, error) {
+	var exact int64
+	if json.Unmarshal(encoded, &exact) == nil {
+		return model.ClusterTime(exact), nil
+	}
+	var rounded float64
+	if json.Unmarshal(encoded, &rounded) != nil || math.Abs(rounded) >= math.MaxInt64 {
+		return 0, fmt.Errorf("expected a Unix time in milliseconds, found %.40q", encoded)
+	}
+	return model.ClusterTime(math.Ceil(rounded)), nil
+}
+
+// checkExpiryUnit refuses an expiry with which a key would silently count as expired, because it has another unit.
+func checkExpiryUnit(expiresAt model.ClusterTime) error {
+	if 0 < expiresAt && expiresAt < minJSONExpiry {
+		return fmt.Errorf(`field "expires_at_ms": %d is before 1973, so it is probably in seconds, or a time to live; expected a Unix time in milliseconds`, expiresAt)
+	}
+	return nil
+}
+
 // parseJSONRecord parses one line. It reuses r.items.
 func parseJSONRecord(line []byte, r *record) error {
 	*r = record{valueType: model.TypeString, items: r.items[:0]}
@@ -185,7 +210,7 @@ func parseJSONRecord(line []byte, r *record) error {
 			r.valueType = model.ParseValueType(typeName)
 		case "value":
 		case "expires_at_ms":
-			err = json.Unmarshal(encoded, (*int64)(&r.expiresAt))
+			r.expiresAt, err = parseJSONExpiry(encoded)
 		case "head":
 			err = json.Unmarshal(encoded, &r.head)
 		case "part":

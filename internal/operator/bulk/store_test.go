@@ -23,7 +23,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-const committedTime = 1000
+const committedTime = 1_800_000_000_000
 
 var errCrash = errors.New("the test has ended the command")
 
