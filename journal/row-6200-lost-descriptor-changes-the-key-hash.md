@@ -9,7 +9,10 @@
 **Fix.** A reader refuses an archive whose lineage has a restore, and whose descriptors have none. The error names the object to create if the cluster is lost. A node stores that descriptor before that lineage.
 
 An independent test of that fix corrupted the lineage too, and the restore was wrong again. So a restored cluster also replaces a descriptor with the other key hash by one with its own. Only deleting it left a single descriptor, after whose loss a further test restored the source's older archive from the same store. That alone would not do: a store may refuse
-deletions, and a node with the former definition may store it again. Only such a store, with both objects damaged, still gives the wrong hash; `verify` then exits with 3 for the lineage.
+deletions, and a node with the former definition may store it again.
+
+Each of those fixes added an object that can be lost too. So the plan of a restore now tests the hash on the data: up to 256 keys, from the bounds of the tables and from the first entries, must map to
+the partitions that have them. No loss of other objects can hide that. With one partition, or without keys, the hash changes nothing.
 
 **Test.** `TestRestoreRefusesAnArchiveThatHasLostItsKeyHash`.
 

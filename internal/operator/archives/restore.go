@@ -2,6 +2,7 @@ package archives
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -12,6 +13,9 @@ const (
 	causeArchiveEnd     = "its archive ends there, and later writes are unknown"
 	causeVoidCheckpoint = "its only checkpoint has a write that an approval abandoned, which --allow-gaps restores too"
 )
+
+// keyHashSampleSize is the number of keys after which a plan trusts the key hash. A wrong one maps at most about half of them right.
+const keyHashSampleSize = 256
 
 // PlanRestore selects each partition's newest position that has no entry after maxTime, which may be archive.Latest. It also returns
 // the gaps that contain that time. Their partitions get the position before the gap, or the empty history.
@@ -31,6 +35,7 @@ func (s *Source) PlanRestoreWithClocks(maxTime int64, clocks Clocks) (*api.Resto
 	if err != nil {
 		return nil, nil, err
 	}
+	var sampleSize atomic.Int64
 	err = s.visitPartitions(func(partition model.PartitionID, index *archive.Index, damage error) error {
 		if damage != nil {
 			gaps[partition] = listGaps(partition, nil, damage, lastUploads)
@@ -41,6 +46,11 @@ func (s *Source) PlanRestoreWithClocks(maxTime int64, clocks Clocks) (*api.Resto
 			request.Partitions[partition].Record, revisions[partition] = model.Append(nil, index.GetRecord()), index.GetRecord().Revision
 		}
 		gaps[partition], completeTimes[partition] = plan.gaps, plan.completeAt
+		if err == nil && s.MayHaveWrongKeyHash() && sampleSize.Load() < keyHashSampleSize {
+			var keyCount int
+			keyCount, err = index.CheckKeys(s.Descriptor, plan.point.Position)
+			sampleSize.Add(int64(keyCount))
+		}
 		return err
 	})
 	request.CompleteUntil = convertTime(slices.Min(completeTimes))

@@ -105,27 +105,6 @@ func ListClusters(store Store) (descriptors []Descriptor, err error) {
 	return descriptors, err
 }
 
-// CheckKeyHash returns an error if the archive has lost the descriptor of its restore, so that found, which is a result of
-// ListClusters, has the key hash of the bootstrap. A node stores that descriptor before the first lineage with the restore.
-func (a *Archive) CheckKeyHash(found Descriptor) error {
-	if found.isRestored || found.ClusterVersion < model.KeyHashVersion {
-		return nil
-	}
-	lineages, err := a.ReadLineages()
-	for _, lineage := range lineages {
-		for index := range lineage.GetLength() {
-			if lineage.GetLeadership(index).Kind != model.LeadershipRestore {
-				continue
-			}
-			prefix := fmt.Sprintf("%s/%d_%s", descriptorDirectory, FormatVersion, restoredPrefix)
-			fields := fmt.Sprintf("%d_%d_%s", found.PartitionCount, found.NodeCount, found.Cluster)
-			return fmt.Errorf("the archive of %s has lost the object that names its key hash. `salvor archive sync` on that cluster stores it again. "+
-				"If the cluster is lost, create an object of any content: %s for the key hash crc32, or %s for slot", found.Cluster, prefix+fields, prefix+slotPrefix+fields)
-		}
-	}
-	return err
-}
-
 // FindCluster returns the name of an archive of clusterID in store, or "". A directory that no upload has created yet has none.
 func FindCluster(store Store, clusterID string) (string, error) {
 	descriptors, err := ListClusters(store)

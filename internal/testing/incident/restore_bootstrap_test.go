@@ -11,7 +11,6 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -88,10 +87,10 @@ func TestBootstrapRefusesAClusterThatTheArchiveMayHave(t *testing.T) {
 
 // The descriptor of the bootstrap has the key hash of the cluster file.
 func TestRestoreRefusesAnArchiveThatHasLostItsKeyHash(t *testing.T) {
-	runScript(t, sim.Options{KeyHash: model.KeyHashCRC32, Configure: configureArchive}, func(s *scenario) {
-		s.writeKeys(3)
+	runScript(t, sim.Options{Partitions: 4, KeyHash: model.KeyHashCRC32, Configure: configureArchive}, func(s *scenario) {
+		s.writeKeys(20)
 		require.NoError(s.t, s.SyncArchive())
-		options := sim.Options{Seed: s.seed + 1000, KeyHash: model.KeyHashSlot, Configure: configureArchive}
+		options := sim.Options{Seed: s.seed + 1000, Partitions: 4, KeyHash: model.KeyHashSlot, Configure: configureArchive}
 		target := &scenario{Cluster: sim.NewCluster(options), t: s.t, seed: s.seed}
 		defer target.Close()
 		target.waitUntilHealthy()
@@ -125,7 +124,9 @@ func TestRestoreRefusesAnArchiveThatHasLostItsKeyHash(t *testing.T) {
 		require.NoError(s.t, target.Store.Delete(lost))
 		require.NoError(s.t, archive.New(target.Store, target.GetArchiveName(), 1).PutDescriptor(bootstrapped))
 		source, err = target.OpenArchive()
-		knownbug.ExpectSymptom(s.t, 6200, err == nil && source.KeyHash != model.KeyHashCRC32, "without its lineage too, the archive opens with the wrong key hash")
+		require.NoError(s.t, err)
+		_, _, err = source.PlanRestore(archive.Latest)
+		require.ErrorContains(s.t, err, restored[0]+" for the key hash crc32", "without the lineage, the keys show the wrong hash")
 	})
 }
 

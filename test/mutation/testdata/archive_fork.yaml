@@ -41,3 +41,9 @@
   replacement: 'return false'
   package: testing/incident
   test: TestCloneThatReachesTheStoreLateIsRefused
+- name: restore_tests_the_key_hash_on_the_keys
+  file: storage/archive/key_hash.go
+  text: 'keyMap.FindPartition(key) != h.partition'
+  replacement: 'false'
+  package: testing/incident
+  test: TestRestoreRefusesAnArchiveThatHasLostItsKeyHash

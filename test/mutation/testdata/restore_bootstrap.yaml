@@ -23,9 +23,9 @@
   package: testing/incident
   test: TestRestoreNeedsTheVersionOfTheArchive
 - name: lost_key_hash_is_refused
-  file: storage/archive/descriptor.go
-  text: 'found.isRestored || found.ClusterVersion'
-  replacement: 'true || found.ClusterVersion'
+  file: storage/archive/key_hash.go
+  text: 'if !found.MayHaveWrongKeyHash() {'
+  replacement: 'if true {'
   package: testing/incident
   test: TestRestoreRefusesAnArchiveThatHasLostItsKeyHash
 - name: overridden_descriptor_is_deleted
