@@ -205,11 +205,8 @@ func (c Cluster) IsBetterHolder(members []model.NodeID, from, to model.NodeID, i
 
 // BalancePrimaries gives the units of each split group the same order of preference for the primary role. In other groups it moves that
 // preference to backups, to even out the nodes' shares of it.
-func (c Cluster) BalancePrimaries(groups []Group) (moves []Move) {
-	counts := make([]int, len(c))
-	for _, unit := range slices.Concat(groups...) {
-		counts[unit.Holders[0]] += len(unit.Partitions)
-	}
+// counts has each node's number of such preferences in all partitions, and is updated.
+func (c Cluster) BalancePrimaries(groups []Group, counts []int) (moves []Move) {
 	t, copies := c.newTally(counts, groups), c.newCopyTally(groups)
 	for _, group := range groups {
 		holders := group.selectHolders(copies.hasDeficientNode)

@@ -80,7 +80,11 @@ func (l *layout) balanceNodes(t *testing.T) (copyCount int) {
 		view := l.newView()
 		moves := view.BalanceCopies(groups)
 		if len(moves) == 0 {
-			if moves = view.BalancePrimaries(groups); len(moves) == 0 {
+			counts := make([]int, len(view))
+			for _, unit := range slices.Concat(groups...) {
+				counts[unit.Holders[0]] += len(unit.Partitions)
+			}
+			if moves = view.BalancePrimaries(groups, counts); len(moves) == 0 {
 				return copyCount
 			}
 		}

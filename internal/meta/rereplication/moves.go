@@ -34,8 +34,23 @@ func (s *Scheduler) ScheduleBalancing() {
 	}
 }
 
+// watchFreeSpace schedules a balancing if the last report of a node shows that it may be short of space. A disk fills without any change of a record.
+func (s *Scheduler) watchFreeSpace(known *nodeState) {
+	if s.balance.dueAt != 0 || s.leader.GetDefinition() == nil {
+		return
+	}
+	session := s.runs.GetSession(known.node)
+	node := Node{
+		CopyCount: len(session.ListPartitions()), StoredBytes: session.GetStats().TableBytes, FreeBytes: known.report.GetAvailableBytes(),
+		logLimits: newLogLimits(&s.leader.GetDefinition().Settings),
+	}
+	if node.isShortOfSpace() {
+		s.ScheduleBalancing()
+	}
+}
+
 // PlanBalance plans the moves that separate the copies of healthy partitions and give the live nodes their shares of
-// them. When there is none and every partition is healthy, it balances the primaries.
+// them. When there is none, it balances their primaries.
 func (s *Scheduler) PlanBalance() {
 	state := &s.balance
 	if state.dueAt == 0 || s.leader.Now() < state.dueAt || s.table.HasDirtyPartitions() || s.table.IsRecoveringMany() || s.runs.HasPresumedNodes() {
@@ -67,23 +82,47 @@ func (s *Scheduler) PlanBalance() {
 		s.partitions[move.Partition].move = &move
 		s.table.MarkDirty(move.Partition)
 	}
-	awaitsHandoff := func(partition metastate.Partition) bool {
-		copies := partition.Record.Copies
-		return copies[slices.IndexFunc(copies, func(holder model.Copy) bool { return holder.Role.IsMember() })].Role != model.RolePrimary
-	}
-	if len(moves) > 0 || settledCount < len(s.partitions) || slices.ContainsFunc(s.state.Partitions, awaitsHandoff) {
+	if len(moves) > 0 {
 		return
 	}
-	moves = view.BalancePrimaries(groups)
+	groupCount := len(groups)
+	groups = slices.DeleteFunc(groups, s.awaitsHandoff)
+	moves = view.BalancePrimaries(groups, s.countPreferredPrimaries())
 	for _, move := range moves[:min(len(moves), maxPrimaryMoveCount)] {
 		next := metastate.NewEpoch(s.leader.GetRecord(move.Partition))
 		from, to := next.FindCopy(move.From), next.FindCopy(move.To)
 		*from, *to = *to, *from
 		s.proposeRecord(next)
 	}
-	if len(moves) == 0 && s.countMisplaced().count == 0 {
+	if len(moves) == 0 && settledCount == len(s.partitions) && len(groups) == groupCount && s.countMisplaced().count == 0 {
 		state.dueAt = 0
 	}
+}
+
+// awaitsHandoff reports whether a partition of group has another primary than the first member in its record.
+func (s *Scheduler) awaitsHandoff(group Group) bool {
+	return slices.ContainsFunc(group, func(unit Unit) bool {
+		return slices.ContainsFunc(unit.Partitions, func(partition model.PartitionID) bool {
+			copies := s.leader.GetRecord(partition).Copies
+			return copies[slices.IndexFunc(copies, func(holder model.Copy) bool { return holder.Role.IsMember() })].Role != model.RolePrimary
+		})
+	})
+}
+
+// countPreferredPrimaries returns each node's number of primaries once every awaited copy has returned. A failover so causes no move
+// that the return would undo.
+func (s *Scheduler) countPreferredPrimaries() []int {
+	counts := make([]int, len(s.nodes))
+	for index := range s.partitions {
+		record := s.leader.GetRecord(model.PartitionID(index))
+		isSettled := s.CountStayingMembers(record) >= model.ReplicaCount
+		if first := slices.IndexFunc(record.Copies, func(holder model.Copy) bool {
+			return s.isStaying(&holder) && (holder.Role.IsMember() || !isSettled)
+		}); first >= 0 {
+			counts[record.Copies[first].Node]++
+		}
+	}
+	return counts
 }
 
 // listSettledGroups returns the partitions for which listSettledMembers has a result, by slot group, and their number. It omits a group

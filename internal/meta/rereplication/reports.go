@@ -74,6 +74,7 @@ func (s *Scheduler) HandleReport(node model.NodeID, report *wire.RebuildReport) 
 	known := s.nodes[node]
 	s.measureRates(known, report)
 	known.report = report
+	s.watchFreeSpace(known)
 	if report.Held != nil {
 		s.handleHeldPartitions(known, report.Held.Partitions)
 		s.noteUnlistedCopies(known, report.Held.Partitions)

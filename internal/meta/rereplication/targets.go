@@ -14,8 +14,8 @@ const (
 	copyOverhead = 64 << 10
 	// A node that only gets its own copies back, or takes a second copy, keeps 1/refillGrowthDivisor of its data free.
 	refillGrowthDivisor = 10
-	// Backups leave a node whose free space is below 1/shortageDivisor of its data.
-	shortageDivisor = 8
+	// Backups leave a node whose free space is below 1/shortageDivisor of its data, which is between its reserve and the headroom of a target.
+	shortageDivisor = model.ReserveTableDivisor - 1
 	// A node gets at most shareLimit times the mean number of copies. The nodes of a small zone or rack get up to
 	// spreadShareLimit times, if that lets it hold a copy of every partition.
 	shareLimit, spreadShareLimit = 1.25, 1.75
@@ -65,8 +65,10 @@ func (n *Node) RemoveCopy(size int64) {
 	n.CopyCount, n.StoredBytes, n.SurplusBytes = n.CopyCount-1, n.StoredBytes-size-copyOverhead, n.SurplusBytes+size
 }
 
+// isShortOfSpace reports whether the node is near its reserve even without its surplus copies.
 func (n *Node) isShortOfSpace() bool {
-	return n.FreeBytes < n.StoredBytes/shortageDivisor-n.SurplusBytes
+	freeBytes := min(n.FreeBytes, maxCountedFreeBytes) + n.SurplusBytes
+	return freeBytes < n.StoredBytes/shortageDivisor || !n.logLimits.leavesReserve(freeBytes, n.StoredBytes, n.CopyCount)
 }
 
 // hasRoom reports whether a further copy of size bytes leaves the space that live writes need.

@@ -441,13 +441,15 @@ func TestOverdueRebuildRaisesAnAlarm(t *testing.T) {
 }
 
 func TestBackupsLeaveANodeThatIsShortOfSpace(t *testing.T) {
-	runScript(t, sim.Options{Nodes: 4, Partitions: 16, Configure: keepEntriesInLog}, func(s *scenario) {
+	runScript(t, sim.Options{Nodes: 4, Partitions: 16}, func(s *scenario) {
 		s.fillTables(4 * rebuildKeyCount)
 		copyCount := s.countCopies(s.b)
 		s.limitFreeBytes(s.b, s.getManifest().GetSize())
 		s.pollUntil(balanceTimeout, "a copy has left", func() bool { return s.countCopies(s.b) < copyCount })
 		s.Run(balanceTimeout)
-		require.Equal(s.t, copyCount-1, s.countCopies(s.b))
+		// The reserve of so small a disk is a quarter of its tables. With its hysteresis and the log, that needs the space of four copies.
+		require.Equal(s.t, copyCount-3, s.countCopies(s.b))
+		s.fillTables(1)
 	})
 }
 
