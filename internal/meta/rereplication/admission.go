@@ -17,6 +17,8 @@ const (
 	minAdmittedBytes                               = 4 << 20
 	// The running second copies of a node span about secondCopyLevelCount steps of a target's score.
 	secondCopyLevelCount = 8
+	// A source with criticalFactor times the mean bytes of second copies decides when the last partition is writable.
+	criticalFactor = 2
 	// A running copy does not delay one of its kind that saves overtakingFactor times as many writes per byte.
 	overtakingFactor = 8
 	// minWriteRate is the resolution of the measurement. It orders the partitions without writes by size.
@@ -175,6 +177,7 @@ func (c Cluster) AddRunningCopy(source, target model.NodeID, running RunningCopy
 // AdmitCopies starts each of the sorted requests whose source and target have room on their links, and counts it in c.
 // stepCount is proportional to the time that the call took. A call that admits any request may leave others for the next.
 func (c Cluster) AdmitCopies(requests []*Request, now time.Duration) (admissions []Admission, stepCount int) {
+	c.countLoneBytes(requests)
 	// A source that is full for one request is full for all later ones.
 	busyCounts := make([]int, len(c))
 	for _, request := range requests {
@@ -207,11 +210,33 @@ func (c Cluster) AdmitCopies(requests []*Request, now time.Duration) (admissions
 	return admissions, stepCount + len(requests)
 }
 
+// countLoneBytes sets each node's loneBytes and isCritical from its running copies and the sorted requests.
+func (c Cluster) countLoneBytes(requests []*Request) {
+	var totalBytes, availableCount int64
+	for index := range c {
+		_, c[index].loneBytes = c[index].Outbound.sumAhead(Rank{Kind: SecondCopy})
+		totalBytes, availableCount = totalBytes+c[index].loneBytes, availableCount+toInteger(c[index].Available)
+	}
+	for _, request := range requests {
+		if request.Kind != SecondCopy {
+			break
+		}
+		if len(request.Sources) == 1 && !request.IsBlocked() {
+			c[request.Sources[0]].loneBytes += request.Size + copyOverhead
+			totalBytes += request.Size + copyOverhead
+		}
+	}
+	for index := range c {
+		node := &c[index]
+		node.isCritical = node.loneBytes > max(criticalFactor*totalBytes/max(availableCount, 1), node.Outbound.getAdmittedBytes(SecondCopy), minAdmittedBytes)
+	}
+}
+
 // pickSource returns the source of request that has room on its link, and the fewest running copies.
 func (c Cluster) pickSource(request *Request, busyCounts []int) (best model.NodeID, found bool) {
 	for _, source := range request.Sources {
 		switch link := &c[source].Outbound; {
-		case busyCounts[source] >= maxBusyCount:
+		case busyCounts[source] >= maxBusyCount || c[source].isReserved(request.Kind):
 		case link.isFull(request.Rank, sourceCopyCount):
 			busyCounts[source] = maxBusyCount
 		case !found || len(link.copies) < len(c[best].Outbound.copies):

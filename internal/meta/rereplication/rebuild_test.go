@@ -219,3 +219,19 @@ func TestSecondCopyLeavesTheBestZoneWhenItsLinksAreFull(t *testing.T) {
 	require.Len(t, listAdmitted(nodes, requests...), len(requests))
 	require.Len(t, nodes[3].Inbound.copies, sourceCopyCount+1)
 }
+
+func TestLoneSourceTakesNoPartInOtherCopies(t *testing.T) {
+	nodes := newCluster("a", "b", "c", "d", "e", "f")
+	for index := range nodes[1:] {
+		nodes[1+index].AddCopy(100<<30, false) // Node 0 would otherwise be the best target.
+	}
+	requests := slices.Repeat([]*Request{newRequest(SecondCopy, 1, 1<<30, 0)}, 10)
+	requests = append(requests, newRequest(SecondCopy, 2, 1<<30, 1), newRequest(ThirdCopy, 0, 1<<30, 2, 3), newRequest(ThirdCopy, 0, 1<<30, 1, 2))
+	SortRequests(requests)
+	admissions, _ := nodes.AdmitCopies(requests, 0)
+	require.Len(t, admissions, sourceCopyCount+3)
+	for _, admission := range admissions {
+		require.NotZero(t, admission.Target)
+		require.True(t, admission.Kind == SecondCopy || admission.Source > 1 && admission.Target > 1, "%+v", admission)
+	}
+}

@@ -42,6 +42,9 @@ type Node struct {
 	// Outbound and Inbound are the running copies.
 	Outbound, Inbound Link
 
+	// loneBytes is what the node has yet to send of running and queued second copies. isCritical is set if that is far above the mean.
+	loneBytes  int64
+	isCritical bool
 	// largestSize is that of the largest copy. A merge needs as much space again.
 	largestSize  int64
 	maxCopyCount int
@@ -69,6 +72,15 @@ func (n *Node) RemoveCopy(size int64) {
 func (n *Node) isShortOfSpace() bool {
 	freeBytes := min(n.FreeBytes, maxCountedFreeBytes) + n.SurplusBytes
 	return freeBytes < n.StoredBytes/shortageDivisor || !n.logLimits.leavesReserve(freeBytes, n.StoredBytes, n.CopyCount)
+}
+
+// isReserved reports whether the node takes no part in a copy of kind until it has sent its second copies. Receiving would slow those
+// too, since both directions share its processors and its disk.
+func (n *Node) isReserved(kind Kind) bool { return kind != SecondCopy && n.loneBytes > 0 }
+
+// isBusy reports whether the node must not receive a copy of rank yet.
+func (n *Node) isBusy(rank Rank) bool {
+	return n.isReserved(rank.Kind) || n.Inbound.isFull(rank, targetCopyCount)
 }
 
 // hasRoom reports whether a further copy of size bytes leaves the space that live writes need.
@@ -159,7 +171,7 @@ const (
 )
 
 // targetScore orders the candidates for a copy, lexicographically. Lower is better.
-type targetScore [10]int64
+type targetScore [11]int64
 
 func toInteger(flag bool) int64 {
 	if flag {
@@ -170,7 +182,6 @@ func toInteger(flag bool) int64 {
 
 func (c Cluster) scoreTarget(target model.NodeID, request *Request, meanSize int64) targetScore {
 	node, newPeerCount := &c[target], int64(c.countNewPeers(target, request.Holders))
-	isBusy := node.Inbound.isFull(request.Rank, targetCopyCount)
 	// Incoming bytes count twice, since they decide the duration.
 	load := int64(node.CopyCount)*meanSize + node.StoredBytes + node.IncomingBytes
 	return targetScore{
@@ -181,7 +192,8 @@ func (c Cluster) scoreTarget(target model.NodeID, request *Request, meanSize int
 		toInteger(node.CopyCount >= node.maxCopyCount),
 		int64(c.measureOverlap(target, request.Holders, target)),
 		toInteger(!node.holdsGroup(request.group)),
-		toInteger(isBusy),
+		toInteger(node.isBusy(request.Rank)),
+		toInteger(node.isCritical),
 		// A second copy starts so early that the absent copies will probably return.
 		toInteger(request.Kind == SecondCopy) * int64(c.measureOverlap(target, request.Excluded, target)),
 		node.Inbound.getLevel(request.Rank),
@@ -221,7 +233,7 @@ func (c Cluster) PickTarget(request *Request) (target model.NodeID, obstacle Obs
 			}
 		}
 	}
-	if obstacle == ObstacleNone && c[target].Inbound.isFull(request.Rank, targetCopyCount) {
+	if obstacle == ObstacleNone && c[target].isBusy(request.Rank) {
 		obstacle = ObstacleBusy
 	}
 	return target, obstacle
