@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -31,14 +32,29 @@ func Decode(data []byte, value msgp.Unmarshaler) error {
 	return nil
 }
 
-// PeekEntryPartition returns Entry.Partition of an encoded LogHeader that has an entry. It validates nothing else.
-func PeekEntryPartition(header []byte) (partition PartitionID, isEntry bool) {
-	for range 2 { // Entry and Partition are first fields.
-		count, rest, err := msgp.ReadArrayHeaderBytes(header)
-		if header = rest; err != nil || count == 0 || msgp.IsNil(rest) {
-			return 0, false
-		}
+// PeekEntry returns the partition and the decree of an encoded LogHeader that has an entry. It validates nothing else.
+func PeekEntry(header []byte) (partition PartitionID, decree Decree, isEntry bool) {
+	// The fields begin as in [[Partition, [Ballot, Decree.
+	_, rest, headerErr := msgp.ReadArrayHeaderBytes(header)
+	if headerErr != nil || msgp.IsNil(rest) {
+		return 0, 0, false
 	}
-	value, _, err := msgp.ReadUint32Bytes(header)
-	return PartitionID(value), err == nil
+	fieldCount, rest, entryHeaderErr := msgp.ReadArrayHeaderBytes(rest)
+	partitionValue, rest, partitionErr := msgp.ReadUint32Bytes(rest)
+	entryFieldCount, rest, entryErr := msgp.ReadArrayHeaderBytes(rest)
+	_, rest, ballotErr := msgp.ReadUint64Bytes(rest)
+	decreeValue, _, decreeErr := msgp.ReadUint64Bytes(rest)
+	isEntry = min(fieldCount, entryFieldCount) >= 2 && entryHeaderErr == nil && partitionErr == nil && entryErr == nil && ballotErr == nil && decreeErr == nil
+	return PartitionID(partitionValue), Decree(decreeValue), isEntry
+}
+
+// DecodeEntryHeader decodes a LogHeader in which only Entry is set, and returns false for any other data. It needs no first pass
+// as in Decode: an EntryHeader has no array whose length the input could declare.
+func DecodeEntryHeader(data []byte, entry *EntryHeader) bool {
+	fieldCount, rest, err := msgp.ReadArrayHeaderBytes(data)
+	if err == nil {
+		rest, err = entry.UnmarshalMsg(rest)
+	}
+	const encodedNil = 0xc0
+	return err == nil && len(rest)+1 == int(fieldCount) && !slices.ContainsFunc(rest, func(field byte) bool { return field != 0 && field != encodedNil })
 }

@@ -13,27 +13,6 @@ func logsBacklog(definition *model.Definition) bool {
 	return definition.HasVersion(model.ArchiveBacklogVersion) && definition.Settings.Archive != ""
 }
 
-// replayReplicaRecord runs on any thread of the replay.
-func (p *logReplayer) replayReplicaRecord(r *replica.Replica, record wal.Record, header *model.LogHeader) {
-	if header.State != nil && header.State.Manifest != nil && logsBacklog(p.found.stored.Definition) {
-		p.backlog.ReplayCheckpoint(r, header.State.Manifest)
-	}
-	if header.State != nil && header.State.Manifest != nil && p.feed.isStarted {
-		p.feed.ReplayCheckpoint(r, header.State.Manifest)
-	}
-	r.Replay(record, header)
-}
-
-func (p *logReplayer) replayBacklogRecord(record wal.Record, header *model.BacklogHeader) (err error) {
-	if header.IsStart() {
-		err = p.applyQueuedRecords()
-	}
-	if !record.Damaged {
-		p.backlog.ReplayRecord(header, record.Payload)
-	}
-	return err
-}
-
 func (n *Node) logBacklogRemovals() {
 	state, isLogged := &n.archive, logsBacklog(n.identity.current.Definition)
 	var headers []*model.LogHeader

@@ -104,18 +104,15 @@ func (n *Node) captureFeedRetention() func([]wal.Record) []wal.Record {
 // feedReplay collects the retained entries during a replay.
 type feedReplay struct {
 	backlog.Replay
-	// isStarted changes only while no thread of the replay runs.
 	isStarted bool
 }
 
-func (p *logReplayer) replayFeedRecord(record wal.Record, header *model.BacklogHeader) (err error) {
+func (f *feedReplay) replayRecord(record wal.Record, header *model.BacklogHeader) {
 	if header.IsStart() {
-		err = p.applyQueuedRecords()
-		p.feed.isStarted = true
+		f.isStarted = true
 	} else if !record.Damaged {
-		p.feed.ReplayRecord(header, record.Payload)
+		f.ReplayRecord(header, record.Payload)
 	}
-	return err
 }
 
 func (p *logReplayer) restoreFeedRetention() {

@@ -175,7 +175,7 @@ func FuzzReplayHeaders(f *testing.F) {
 		n, found := newNode(&queueDriver{}, newTestOptions()), &diskFindings{}
 		require.NoError(t, n.openTables())
 		defer n.Close()
-		replayer := logReplayer{node: n, found: found, waitForTables: func() error { return nil }, shards: make([]replayShard, damagedMask%3)}
+		replayer := logReplayer{node: n, found: found, waitForTables: func() error { return nil }}
 		for ; len(headers) > 0; found.log.LastLSN++ {
 			rest, err := msgp.Skip(headers)
 			if err != nil {

@@ -15,11 +15,8 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
 
-const (
-	// readAheadCount is the number of log files that a start with several threads reads ahead of its replay.
-	readAheadCount       = 6
-	maxReplayThreadCount = 8
-)
+// readAheadCount is the number of log files that a start with several threads reads ahead of its replay.
+const readAheadCount = 6
 
 // newNode returns a node without replicas and tables. Its log only buffers appends.
 func newNode(driver Driver, options Options) *Node {
@@ -39,7 +36,7 @@ func (n *Node) loadFiles(found *diskFindings) (*wal.Scan, error) {
 	scanOptions := wal.ScanOptions{Expected: found.expected}
 	replayer := logReplayer{node: n, found: found, waitForTables: sync.OnceValue(n.openTables)}
 	if n.options.StartThreadCount > 1 {
-		scanOptions.ReadAheadCount, replayer.shards = readAheadCount, make([]replayShard, min(n.options.StartThreadCount, maxReplayThreadCount))
+		scanOptions.ReadAheadCount = readAheadCount
 		go func() { _ = replayer.waitForTables() }() // The call below returns the result.
 	}
 	scan, err := wal.ScanLog(vfs.NewRelocating(n.options.FS), scanOptions, replayer.visitRecord)

@@ -1,7 +1,7 @@
 package node
 
 import (
-	"cmp"
+	"bytes"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -12,47 +12,61 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
 
-// replayBatchLength is the number of records that the threads of a replay share between two joins.
-const replayBatchLength = 16 << 10
-
-// replayShard holds the queued records of some replicas, in the order of the log.
-type replayShard []queuedRecord
-
-type queuedRecord struct {
-	replica *replica.Replica
-	record  wal.Record
+// replayedReplica is a replica with the entries that it has yet to be given.
+type replayedReplica struct {
+	*replica.Replica
+	queue entryQueue
 }
 
-// logReplayer applies a log's records to a node. Replicas are independent, so several threads can share their records.
+// logReplayer applies a log's records to a node.
+//
+// Invariant: each replica ends as if it had been given every record in order. Only intact entries that extend its log are queued,
+// and any record whose effect depends on them follows them, unless it is a checkpoint that would release them anyway.
 type logReplayer struct {
 	node  *Node
 	found *diskFindings
 	// waitForTables returns the result of Node.openTables.
 	waitForTables func() error
 	decoder       headerDecoder
-	// shards has one element for each thread. Without any, each record is applied at once.
-	shards      []replayShard
-	queuedCount int
-	// running holds the previous batch, which threads apply while the scan queues the next.
-	running []replayShard
-	threads errgroup.Group
-	backlog backlog.Replay
-	feed    feedReplay
+	replicas      map[model.PartitionID]*replayedReplica
+	pool          chunkPool
+	backlog       backlog.Replay
+	feed          feedReplay
+}
+
+func (p *logReplayer) getOrCreateReplica(partition model.PartitionID) *replayedReplica {
+	found := p.replicas[partition]
+	if found == nil {
+		if p.replicas == nil {
+			p.replicas = make(map[model.PartitionID]*replayedReplica)
+		}
+		found = &replayedReplica{Replica: p.node.getOrCreateReplica(partition)}
+		p.replicas[partition] = found
+	}
+	return found
 }
 
 // visitRecord applies or queues the next record.
 func (p *logReplayer) visitRecord(record wal.Record) error {
-	if partition, isEntry := model.PeekEntryPartition(record.Header); isEntry && len(p.shards) > 0 {
-		return p.queueRecord(partition, record)
+	if partition, decree, isEntry := model.PeekEntry(record.Header); isEntry && !record.Damaged {
+		if r := p.getOrCreateReplica(partition); decree > r.queue.lastDecree {
+			r.queue.addRecord(&record, decree, &p.pool)
+			return nil
+		}
 	}
+	record.Header, record.Payload = bytes.Clone(record.Header), bytes.Clone(record.Payload) // The decoded record refers to them.
 	header, partition, err := p.decoder.decodeRecord(record)
 	switch {
 	case err != nil:
 		return err
 	case header.Backlog != nil && header.Backlog.IsFeed:
-		return p.replayFeedRecord(record, header.Backlog)
+		p.feed.replayRecord(record, header.Backlog)
+		return nil
 	case header.Backlog != nil:
-		return p.replayBacklogRecord(record, header.Backlog)
+		if !record.Damaged {
+			p.backlog.ReplayRecord(header.Backlog, record.Payload)
+		}
+		return nil
 	case header.Mark != nil:
 		p.node.heldMarks.ReplayMark(record.LSN, header.Mark)
 		return nil
@@ -69,60 +83,62 @@ func (p *logReplayer) visitRecord(record wal.Record) error {
 	case header.State != nil:
 		p.found.highestTailEpoch = max(p.found.highestTailEpoch, header.State.TailEpoch)
 	}
-	if header.Truncation == nil && len(p.shards) > 0 {
-		return p.queueRecord(partition, record)
-	}
-	// A truncation uses the quarantine, which all replicas share.
-	if header.Truncation != nil {
-		if err := cmp.Or(p.applyQueuedRecords(), p.waitForTables()); err != nil {
-			return err
-		}
-	}
-	p.replayReplicaRecord(p.node.getOrCreateReplica(partition), record, header)
-	return nil
+	return p.applyReplicaRecord(p.getOrCreateReplica(partition), record, header)
 }
 
-func (p *logReplayer) queueRecord(partition model.PartitionID, record wal.Record) error {
-	// A node's partitions may have any common stride, which the multiplication disperses.
-	shard := &p.shards[uint64(uint32(partition)*0x9E3779B1)*uint64(len(p.shards))>>32]
-	*shard = append(*shard, queuedRecord{p.node.getOrCreateReplica(partition), record})
-	if p.queuedCount++; p.queuedCount < replayBatchLength {
+func (p *logReplayer) applyReplicaRecord(r *replayedReplica, record wal.Record, header *model.LogHeader) error {
+	if header.Entry == nil && header.State == nil && header.Truncation == nil {
+		r.Replay(record, header)
 		return nil
 	}
-	return p.startQueuedRecords()
-}
-
-// startQueuedRecords waits for the previous batch, and gives the queued records to the threads.
-func (p *logReplayer) startQueuedRecords() error {
-	if err := p.threads.Wait(); err != nil {
+	state, keepsBacklog := header.State, logsBacklog(p.found.stored.Definition)
+	if header.Entry == nil && state != nil && r.ReplayReleasesEntries(record.LSN, state) && !keepsBacklog && !p.feed.isStarted {
+		r.queue.discardThrough(state.Manifest.Position.Decree, &p.pool)
+	}
+	if err := r.takeEntries(&p.pool)(); err != nil {
 		return err
 	}
-	if p.running == nil {
-		p.running = make([]replayShard, len(p.shards))
-	}
-	p.shards, p.running, p.queuedCount = p.running, p.shards, 0
-	for index, shard := range p.running {
-		if p.shards[index] = p.shards[index][:0]; len(shard) > 0 {
-			p.threads.Go(func() error { return p.applyRecords(shard) })
-		}
-	}
-	return nil
-}
-
-func (p *logReplayer) applyQueuedRecords() error {
-	return cmp.Or(p.startQueuedRecords(), p.threads.Wait())
-}
-
-func (p *logReplayer) applyRecords(shard replayShard) error {
-	var decoder headerDecoder
-	for _, queued := range shard {
-		header, _, err := decoder.decodeRecord(queued.record)
-		if err != nil {
+	if header.Truncation != nil { // It uses the quarantine.
+		if err := p.waitForTables(); err != nil {
 			return err
 		}
-		p.replayReplicaRecord(queued.replica, queued.record, header)
 	}
+	if state != nil && state.Manifest != nil && keepsBacklog {
+		p.backlog.ReplayCheckpoint(r.Replica, state.Manifest)
+	}
+	if state != nil && state.Manifest != nil && p.feed.isStarted {
+		p.feed.ReplayCheckpoint(r.Replica, state.Manifest)
+	}
+	r.Replay(record, header)
+	r.queue.lastDecree = r.GetLastDecree()
 	return nil
+}
+
+// takeEntries empties the queue. Its result gives the entries to the replica, and may run beside that of another replica.
+func (r *replayedReplica) takeEntries(pool *chunkPool) func() error {
+	maxCount, records := r.queue.takeRecords(pool)
+	return func() error {
+		var decoder headerDecoder
+		r.ReserveEntries(maxCount)
+		for record := range records {
+			header, _, err := decoder.decodeRecord(record)
+			if err != nil {
+				return err
+			}
+			r.Replay(record, header)
+		}
+		return nil
+	}
+}
+
+// applyQueuedRecords follows the last record.
+func (p *logReplayer) applyQueuedRecords() error {
+	var threads errgroup.Group
+	threads.SetLimit(max(p.node.options.StartThreadCount, 1))
+	for _, r := range p.node.replicas {
+		threads.Go(p.getOrCreateReplica(r.GetPartition()).takeEntries(&p.pool))
+	}
+	return threads.Wait()
 }
 
 // keepNewerIdentity replaces newest with logged, unless that is older. A side file may be newer than the records after it.
@@ -142,7 +158,10 @@ type headerDecoder struct {
 func (d *headerDecoder) decode(data []byte) (*model.LogHeader, model.PartitionID, error) {
 	header := &d.header
 	d.entry, *header = model.EntryHeader{}, model.LogHeader{Entry: &d.entry}
-	err := model.Decode(data, header)
+	var err error
+	if !model.DecodeEntryHeader(data, &d.entry) {
+		err = model.Decode(data, header)
+	}
 	switch {
 	case err != nil:
 		return nil, 0, err

@@ -68,7 +68,7 @@ func ScanNode(directory string, manifests []model.Manifest) *StoppedNode {
 	}
 	node.scan = must.Get(wal.ScanLog(must.Get(vfs.NewOS(directory)), wal.ScanOptions{}, func(record wal.Record) error {
 		var header model.LogHeader
-		if err := model.Decode(record.Header, &header); err != nil {
+		if err := model.Decode(slices.Clone(record.Header), &header); err != nil {
 			return err
 		}
 		if entry := header.Entry; entry != nil {

@@ -1,10 +1,8 @@
 package backlog
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
-	"sync"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
@@ -43,13 +41,12 @@ func EncodeRecords(items []replica.ReleasedEntries, isFeed bool) (records []wal.
 	return records
 }
 
-// Replay rebuilds a Backlog from the log. It is safe for concurrent use.
+// Replay rebuilds a Backlog from the log.
 type Replay struct {
-	mutex sync.Mutex
 	items map[itemKey]*replica.ReleasedEntries
 }
 
-// findItem returns nil for an item that has a removal record. Threads may replay that record before the item.
+// findItem returns nil for an item that has a removal record.
 func (p *Replay) findItem(key itemKey) *replica.ReleasedEntries {
 	found, isKnown := p.items[key]
 	if !isKnown {
@@ -69,17 +66,13 @@ func (p *Replay) ReplayCheckpoint(r *replica.Replica, next *model.Manifest) {
 	if count == 0 {
 		return
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	if found := p.findItem(itemKey{r.GetPartition(), next.Position}); found != nil {
 		found.After, found.Entries = r.GetManifest().Position, entries[:count:count]
 	}
 }
 
-// ReplayRecord applies a record whose header is stored. Every earlier checkpoint must precede a start record.
+// ReplayRecord applies a record whose header is stored. It keeps payload.
 func (p *Replay) ReplayRecord(stored *model.BacklogHeader, payload []byte) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	if stored.IsStart() {
 		clear(p.items)
 		return
@@ -91,7 +84,7 @@ func (p *Replay) ReplayRecord(stored *model.BacklogHeader, payload []byte) {
 		return
 	}
 	var err error
-	for found.After, payload = *stored.After, bytes.Clone(payload); err == nil && len(payload) > 0; {
+	for found.After = *stored.After; err == nil && len(payload) > 0; {
 		var entry model.Entry
 		payload, err = entry.UnmarshalMsg(payload)
 		found.Entries = append(found.Entries, entry)

@@ -182,6 +182,9 @@ func (l *entryLog) truncate(keep model.Decree) []model.Entry {
 
 // setManifest replaces the checkpoint, and releases the entries that the new one covers.
 func (l *entryLog) setManifest(manifest *model.Manifest) {
+	if len(l.entries) > 0 && manifest.Position.Decree < l.getBase() { // Only a log that has lost the truncation replays this.
+		l.consecutiveAfter = max(l.consecutiveAfter, l.entries[0].Decree)
+	}
 	l.manifest = manifest
 	if count := l.countThrough(l.getBase()); count > 0 {
 		l.start = l.getPrefixSize(count)

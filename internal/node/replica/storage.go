@@ -161,13 +161,23 @@ func (r *Replica) captureLog(log entryLog, cut wal.LSN) func([]wal.Record) []wal
 	}
 }
 
-// Replay applies one stored record. A side file comes first, and may be newer than the records after it.
+// ReplayReleasesEntries reports whether the replay of state, the record lsn, drops every entry that its manifest covers.
+func (r *Replica) ReplayReleasesEntries(lsn wal.LSN, state *model.ReplicaState) bool {
+	return lsn >= r.stateLSN && state.Replaced == nil
+}
+
+// ReserveEntries precedes the replay of count entries.
+func (r *Replica) ReserveEntries(count int) {
+	r.log.entries, r.log.slots = slices.Grow(r.log.entries, count), slices.Grow(r.log.slots, count)
+}
+
+// Replay applies one stored record, whose memory it keeps. A side file comes first, and may be newer than the records after it.
 func (r *Replica) Replay(record wal.Record, header *model.LogHeader) {
 	switch {
 	case header.Entry != nil:
 		entry := header.Entry.Entry
 		entry.Value = record.Payload
-		r.replayEntry(r.log.cloneEntry(&entry), record)
+		r.replayEntry(entry, record)
 		r.committed = max(r.committed, header.Entry.Committed)
 	case header.State != nil && record.LSN >= r.stateLSN:
 		r.stateLSN, r.promised, r.tailEpoch = record.LSN, header.State.Promised, header.State.TailEpoch

@@ -116,7 +116,7 @@ func findNewerFile(fs vfs.FS, stored *catalog, names []fileName) (newer fileName
 			continue
 		}
 		// A file that cannot be read may be the log's.
-		if file, _, err := reader.scanFile(fs, name, name); err != nil && !errors.Is(err, syscall.EISDIR) {
+		if file, _, err := reader.scanFile(fs, name, name, new(bufferPool)); err != nil && !errors.Is(err, syscall.EISDIR) {
 			return name, false, err
 		} else if err == nil && file.hasID || err == nil && file.isMostlyUnreadable() {
 			return name, true, nil

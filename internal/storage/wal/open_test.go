@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"cmp"
 
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
@@ -14,9 +15,17 @@ type Options struct {
 	AcceptLoss bool
 }
 
+// cloneRecords lets visit keep its records.
+func cloneRecords(visit func(Record) error) func(Record) error {
+	return func(record Record) error {
+		record.Header, record.Payload = bytes.Clone(record.Header), bytes.Clone(record.Payload)
+		return visit(record)
+	}
+}
+
 // Open scans a log and opens it, unless that would accept a loss or a shortfall that options does not.
 func Open(fs vfs.FS, options Options, visit func(Record) error) (*Log, Replay, error) {
-	scan, err := ScanLog(fs, ScanOptions{Expected: options.Expected}, visit)
+	scan, err := ScanLog(fs, ScanOptions{Expected: options.Expected}, cloneRecords(visit))
 	if err != nil {
 		return nil, Replay{}, err
 	}
@@ -30,7 +39,7 @@ func Open(fs vfs.FS, options Options, visit func(Record) error) (*Log, Replay, e
 
 // readAhead returns the Replay of Open, with concurrent reads and without a change.
 func readAhead(fs vfs.FS, expected Expectation, visit func(Record) error) (Replay, error) {
-	scan, err := ScanLog(fs, ScanOptions{Expected: expected, ReadAheadCount: 2}, visit)
+	scan, err := ScanLog(fs, ScanOptions{Expected: expected, ReadAheadCount: 2}, cloneRecords(visit))
 	if err != nil {
 		return Replay{}, err
 	}

@@ -37,8 +37,8 @@ type ScanOptions struct {
 // Scan is a log that has been read, and not changed.
 type Scan struct{ replayer }
 
-// ScanLog visits the side file's records and then every record from the cut on, in LSN order. The visitor
-// may keep the slices, which pins the memory of their frame.
+// ScanLog visits the side file's records and then every record from the cut on, in LSN order. The slices of a record
+// are valid until the visitor returns.
 func ScanLog(fs vfs.FS, options ScanOptions, visit func(Record) error) (*Scan, error) {
 	scan := &Scan{replayer{fs: fs, visit: visit, expected: options.Expected, next: 1}}
 	if err := scan.replayFiles(options.ReadAheadCount); err != nil {
@@ -152,6 +152,7 @@ func (r *replayer) replaySideFile(name fileName) error {
 			return err
 		}
 	}
+	r.queue.buffers.releaseBuffer(file)
 	r.skipLostRecords(LSN(name.recordCount))
 	r.side, r.prepared, r.next = file, max(r.prepared, file.prepared), max(name.cut, 1)
 	return nil
@@ -175,6 +176,9 @@ func (r *replayer) replaySegments(count int) error {
 		for len(undecided) > 0 && undecided[0].getLast() <= sectorPrepared {
 			if err := r.retainFrame(undecided[0], classifyFrame(undecided[0], true), true); err != nil {
 				return err
+			}
+			if len(undecided) == 1 || undecided[1].file != undecided[0].file {
+				r.queue.buffers.releaseBuffer(undecided[0].file)
 			}
 			undecided[0], undecided = nil, undecided[1:]
 		}

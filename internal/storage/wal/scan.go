@@ -60,7 +60,8 @@ func (r *sectorReader) readSectors(
 type scannedFrame struct {
 	frame
 	file *scannedFile
-	// content is the table followed by the payloads. The table is merged from both of its copies.
+	// content is the table followed by the payloads. The table is merged from both of its copies. The bytes of a sector that
+	// neither supplies are undefined.
 	content []byte
 	// dataValid and copyValid have one element per sector.
 	dataValid, copyValid []bool
@@ -107,6 +108,8 @@ type scannedFile struct {
 	lacksLastCopy bool
 	// hasID means that a valid sector has the log's ID.
 	hasID bool
+	// buffer holds the content of the frames, until they have all been visited.
+	buffer []byte
 }
 
 func (f *scannedFile) hasBadSector() bool { return len(f.invalid)+len(f.unreadable) > 0 }
@@ -138,7 +141,7 @@ func (f *scannedFile) isMostlyUnreadable() bool { return len(f.unreadable) > f.n
 
 // scanFile reads every sector of a file, so that no run of bad sectors can pass for the end of the
 // log. It returns the frames in the order of their records. The file exists as storedName.
-func (r *sectorReader) scanFile(fs vfs.FS, name, storedName fileName) (*scannedFile, []*scannedFrame, error) {
+func (r *sectorReader) scanFile(fs vfs.FS, name, storedName fileName, buffers *bufferPool) (*scannedFile, []*scannedFrame, error) {
 	file, err := fs.Open(storedName.getPath())
 	if err != nil {
 		return nil, nil, err
@@ -151,6 +154,7 @@ func (r *sectorReader) scanFile(fs vfs.FS, name, storedName fileName) (*scannedF
 	sectorCount := int(min(int64(name.sectorCount), size/vfs.SectorSize))
 	collector := frameCollector{
 		reader:          r,
+		buffers:         buffers,
 		file:            &scannedFile{logFile: newLogFile(name), size: size},
 		byDescription:   map[frame]*scannedFrame{},
 		unclaimedLength: min(name.sectorCount, sectorCount+countSectors(maxFrameLength)) * sectorBodyLength,
@@ -165,6 +169,7 @@ func (r *sectorReader) scanFile(fs vfs.FS, name, storedName fileName) (*scannedF
 // frameCollector groups a file's valid sectors by frame.
 type frameCollector struct {
 	reader        *sectorReader
+	buffers       *bufferPool
 	file          *scannedFile
 	frames        []*scannedFrame
 	byDescription map[frame]*scannedFrame
@@ -208,13 +213,18 @@ func (c *frameCollector) findOrAddFrame(description frame) *scannedFrame {
 	if found := c.byDescription[description]; found != nil || length > c.unclaimedLength {
 		return found
 	}
-	c.unclaimedLength -= length
+	if c.file.buffer == nil {
+		c.file.buffer = c.buffers.takeBuffer(c.unclaimedLength)
+	}
+	start, dataSectorCount := len(c.file.buffer), countSectors(length)
+	c.file.buffer, c.unclaimedLength = c.file.buffer[:start+length], c.unclaimedLength-length
+	isValid := make([]bool, dataSectorCount+countSectors(description.tableLength))
 	added := &scannedFrame{
 		frame:     description,
 		file:      c.file,
-		content:   make([]byte, length),
-		dataValid: make([]bool, countSectors(length)),
-		copyValid: make([]bool, countSectors(description.tableLength)),
+		content:   c.file.buffer[start : start+length : start+length],
+		dataValid: isValid[:dataSectorCount:dataSectorCount],
+		copyValid: isValid[dataSectorCount:],
 	}
 	c.byDescription[description] = added
 	c.frames = append(c.frames, added)

@@ -1,6 +1,6 @@
 - name: replay_restores_the_backlog
   file: node/archive_backlog.go
-  text: 'p.backlog.ReplayCheckpoint(r, header.State.Manifest)'
+  text: 'p.backlog.ReplayCheckpoint(r.Replica, state.Manifest)'
   replacement: ''
   package: testing/incident
   test: TestSomeCopyKeepsEachEntryUntilTheStoreHasIt

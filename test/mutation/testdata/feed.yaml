@@ -72,7 +72,7 @@
   test: TestStoppedConsumerResumesWithoutAGap
 - name: feed_retention_is_replayed
   file: node/archive_backlog.go
-  text: 'p.feed.ReplayCheckpoint(r, header.State.Manifest)'
+  text: 'p.feed.ReplayCheckpoint(r.Replica, state.Manifest)'
   replacement: ''
   package: testing/incident
   test: TestStoppedConsumerResumesWithoutAGap
