@@ -26,8 +26,9 @@ The first use of `MOVED` [reordered pipelines](moved-reorders-pipeline.md), so t
 
 | Hazard | Rule |
 | --- | --- |
-| Two nodes whose routes differ redirect to each other, and go-redis gives up after three redirections | Every node forwards for 6 s after a slot's move |
-| A pipeline of ioredis with several slots, or of node-redis, returns `MOVED` to the application | The 6 s exceed the documented refresh interval of the first, and the push reaches the second |
+| Two nodes whose routes differ redirect to each other, and go-redis gives up after three redirections | The former owner forwards for 6 s after a slot's move |
+| The target has just crashed, and the library uses up its attempts | A probe of the owner precedes the redirection |
+| A pipeline of ioredis with several slots, or of node-redis, returns `MOVED` to the application | Every node forwards pipelines for those 6 s. They exceed the documented refresh interval of the first, and the push reaches the second |
 | A first write is redirected, the slot moves again, and the second write runs before the resend | For 20 s the connection gives that slot the same `MOVED` or an error |
 | go-redis resends only those queued commands of a transaction that got `MOVED` | Only `EXEC` is redirected |
 | The resend of a transaction lacks its `WATCH` | Nothing is redirected from `WATCH` to `EXEC` |
@@ -35,6 +36,13 @@ The first use of `MOVED` [reordered pipelines](moved-reorders-pipeline.md), so t
 
 No rule without a time exists for the third: a node cannot see the end of a pipeline. Repeating `MOVED` for good makes redis-py and node-redis loop on a pooled connection once the slot has returned.
 Repeating it for a time only moves the boundary, since the last repetition is a redirection too. An error is not resent, so it needs no protection of its own.
+
+Two guesses were wrong, and `TestClusterClientsResumeAfterACrash` with `-crashes 20` showed both:
+
+- *A node knows that an owner has crashed.* It does only if it has forwarded to it. ioredis resent to a random node, got `MOVED` to the dead one, came back after the failover, and got the error of the
+  third rule: 2 errors in 40 crashes, where the guess had none. With the probe it had none.
+- *Every node can forward for 6 s.* With a crash every 1.3 s, no node ever redirected. ioredis lost one node after the other, and hung in one of four runs, which is row 382 again. Only pipelines keep that delay on a third node.
+  That alone gave 6 errors of the third rule in 80 crashes, after redirections to the substitute for a missing server. So such a slot is forwarded too, and 80 further crashes gave none.
 
 ## `SCAN`
 
@@ -47,6 +55,14 @@ or every key would repeat for a minute after a bootstrap. Every node lists a par
 The port tells a cluster client, but not whether its library keeps the connection until `EXEC`. ioredis and node-redis do not, and `MOVED` cannot help: the new owner gets the bytes of an unconditional
 transaction. So the cluster port still refuses them by their handshake, and the proxy port accepts everyone. To close 5501, the rule now refuses every unnamed client with a lower-case command.
 That also refuses go-redis without a name and without notifications, which gets an error with the remedy.
+
+## Cost
+
+After a crash, the median stalls of redis-py, ioredis, node-redis and go-redis were 0.36, 0.36, 0.37 and 0.48 s with the guess (40 crashes), and are 0.42, 0.41, 0.39 and 0.53 s (80 crashes, at a load average
+above 100). The errors of node-redis were 23 in 40 and are 43 in 80, and those of go-redis 13 and 31. The runs did not alternate, so the load may explain the difference.
+
+A node with a cluster port reads the slots once a second. After a change of the routes that takes 0.6 ms at 48,000 partitions on 400 nodes (`BenchmarkSlotTableOfALargeCluster`).
+The guess had 266 lines, and its replacement has about 330: the rules for `MOVED` and `SCAN` are new.
 
 ## What remains
 

@@ -3,6 +3,7 @@ package clients
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -87,9 +88,13 @@ func TestScanOfEachLibraryReturnsEachKeyOnce(t *testing.T) {
 		for name, runCommand := range c.startClients(variant[0], variant[1]) {
 			// A slot that a stall of the machine has moved is listed twice for a minute.
 			c.waitForSuccessWithin(3*testTimeout, func() error {
-				if count, err := runCommand("SCAN", "parcel:*"); err != nil || count != fmt.Sprint(keyCount) {
-					require.True(t, err != nil || len(count) >= len(fmt.Sprint(keyCount)), "%s %v has returned only %s keys", name, variant, count)
-					return fmt.Errorf("%s %v has returned %s keys: %w", name, variant, count, err)
+				reply, err := runCommand("SCAN", "parcel:*")
+				if err != nil {
+					return err
+				}
+				count, _ := strconv.Atoi(reply)
+				if require.GreaterOrEqual(t, count, keyCount, "%s %v", name, variant); count > keyCount {
+					return fmt.Errorf("%s %v has returned %d keys, expected %d", name, variant, count, keyCount)
 				}
 				return nil
 			})

@@ -196,7 +196,7 @@ func (c *connection) startCommand(command *command) (reply []byte, refusal error
 	case spec.shared == nil:
 		reply, refusal = c.planExec(command)
 	default:
-		if refusal = c.checkSlot(command.arguments[0], command.arrivalTime); refusal == nil {
+		if refusal = c.checkSlot(command, command.arguments[0]); refusal == nil {
 			refusal = c.planCommand(command)
 		}
 	}

@@ -16,8 +16,8 @@ import (
 // connection's commands on that slot get the same MOVED, or an error. None runs, and none goes to another node.
 
 const (
-	// redirectionDelay is the time for which every node forwards the keys of a slot that has moved. All nodes agree on the owner after it.
-	// It exceeds the documented refresh interval of ioredis, whose pipelines follow no MOVED.
+	// redirectionDelay is the time after a slot's move for which its former owner forwards its keys, so that no two nodes redirect to
+	// each other. Every node forwards pipelines for as long: those of ioredis follow no MOVED, and rely on a refresh every 5 s.
 	redirectionDelay = 6 * time.Second
 	// redirectionLifetime is the longest time that a pipeline is assumed to take between two commands on one key.
 	redirectionLifetime = 20 * time.Second
@@ -29,15 +29,17 @@ const (
 var errRedirectedSlot = errors.New("TRYAGAIN: request not applied: it would overtake a command that got MOVED before the slot moved again")
 
 // findRedirection returns the node to which a command on slot is redirected at now, or noRedirection. The receiver may be nil.
-func (t *slotTable) findRedirection(slot int, now time.Duration) int {
-	if t == nil {
+func (t *slotTable) findRedirection(slot int, now time.Duration, isPipelined bool) int {
+	switch {
+	case t == nil || t.owners[slot] == t.self:
+		return noRedirection
+	case t.isIsolated:
+	case t.isSubstitute(slot): // The slot is about to move again.
+		return noRedirection
+	case now-redirectionDelay < t.ownedUntil[slot], isPipelined && now-redirectionDelay < t.movedAt[slot]:
 		return noRedirection
 	}
-	owner := t.owners[slot]
-	if owner == t.self || !t.isIsolated && (now < t.movedAt[slot]+redirectionDelay || t.nodes[owner].IsUnreachable) {
-		return noRedirection
-	}
-	return owner
+	return t.owners[slot]
 }
 
 // redirectionSet holds the last MOVED of each slot on one connection.
@@ -52,37 +54,42 @@ type redirection struct {
 	expiresAt time.Duration
 }
 
-// admitTarget reports whether a command on slot may go to target, which may be noRedirection, and records that it does.
-func (s *redirectionSet) admitTarget(slot, target int, now time.Duration) bool {
+// findTarget returns the node to which slot has been redirected within redirectionLifetime before now, or noRedirection.
+func (s *redirectionSet) findTarget(slot int, now time.Duration) int {
 	if now >= s.expiresAt {
 		s.bySlot = nil
-	} else if earlier, exists := s.bySlot[slot]; exists && now < earlier.expiresAt && earlier.target != target {
-		return false
+	} else if earlier, exists := s.bySlot[slot]; exists && now < earlier.expiresAt {
+		return earlier.target
 	}
-	if target != noRedirection {
-		if s.expiresAt = now + redirectionLifetime; s.bySlot == nil {
-			s.bySlot = make(map[int]redirection)
-		}
-		s.bySlot[slot] = redirection{target, s.expiresAt}
-	}
-	return true
+	return noRedirection
 }
 
-// checkSlot returns MOVED, errRedirectedSlot or nil for a command that has arrived at now. Like a library, it takes only the first key.
-func (c *connection) checkSlot(key []byte, now time.Duration) error {
+func (s *redirectionSet) addTarget(slot, target int, now time.Duration) {
+	if s.expiresAt = now + redirectionLifetime; s.bySlot == nil {
+		s.bySlot = make(map[int]redirection)
+	}
+	s.bySlot[slot] = redirection{target, s.expiresAt}
+}
+
+// checkSlot returns MOVED, errRedirectedSlot or nil for command. Like a library, it takes only the first key.
+func (c *connection) checkSlot(command *command, key []byte) error {
 	if c.port != clusterPort || c.transaction.Watches != nil {
 		return nil
 	}
-	slot, table := model.ComputeSlot(key), c.server.slotHistory.table.Load()
-	if table == nil || table.findRedirection(slot, now) != noRedirection {
+	slot, now, table := model.ComputeSlot(key), command.arrivalTime, c.server.slotHistory.table.Load()
+	earlierTarget := c.redirections.findTarget(slot, now)
+	isPipelined := command.mayHaveSuccessor && earlierTarget == noRedirection
+	if table == nil || table.findRedirection(slot, now, isPipelined) != noRedirection {
 		table = c.server.readSlotTable()
 	}
-	target := table.findRedirection(slot, now)
-	if !c.redirections.admitTarget(slot, target, now) {
+	target := table.findRedirection(slot, now, isPipelined)
+	switch {
+	case earlierTarget != noRedirection && earlierTarget != target:
 		return errRedirectedSlot
-	} else if target == noRedirection {
+	case target == noRedirection, earlierTarget == noRedirection && !table.isIsolated && !c.probeOwner(table, target):
 		return nil
 	}
+	c.redirections.addTarget(slot, target, now)
 	// An IPv6 host has no brackets, as in CLUSTER SLOTS.
 	host, port, _ := net.SplitHostPort(table.getAddress(target, table.advertisedPort)) // A valid cluster file supplied the address.
 	return fmt.Errorf("MOVED %d %s:%s", slot, host, port)

@@ -113,16 +113,31 @@ func testClusterPortsAreNamedOnceEveryServingNodeHasOne(t *testing.T) {
 func TestMovedSlotIsForwardedUntilTheRedirectionDelay(t *testing.T) {
 	t.Parallel()
 	newTopology := func(owner int) *topology {
-		return &topology{nodes: make([]router.NodeState, 3), owners: slices.Repeat(slotMap{owner}, model.SlotCount), servers: []int{owner}}
+		return &topology{owners: slices.Repeat(slotMap{owner}, model.SlotCount), servers: []int{owner}}
 	}
 	const movedAt = time.Hour
-	table := newSlotTable(nil, newTopology(1), 0)
-	require.Equal(t, 1, table.findRedirection(0, 0))
-	table = newSlotTable(newSlotTable(table, newTopology(2), movedAt), newTopology(2), movedAt+time.Second)
-	require.Equal(t, noRedirection, table.findRedirection(0, movedAt+redirectionDelay-1))
-	require.Equal(t, 2, table.findRedirection(0, movedAt+redirectionDelay))
-	table.nodes[2].IsUnreachable = true
-	require.Equal(t, noRedirection, table.findRedirection(0, movedAt+redirectionDelay))
+	for formerOwner, isPipelined := range []bool{false, true} { // This node has the index 0.
+		table := newSlotTable(nil, newTopology(formerOwner), 0)
+		table = newSlotTable(newSlotTable(table, newTopology(2), movedAt), newTopology(2), movedAt+time.Second)
+		require.Equal(t, noRedirection, table.findRedirection(0, movedAt+redirectionDelay-1, isPipelined))
+		require.Equal(t, 2, table.findRedirection(0, movedAt+redirectionDelay, isPipelined))
+	}
+}
+
+// After a crash, ioredis sends that node's keys to random nodes, and asks for the slots only after MOVED. If crashes follow each other
+// without one, it runs out of nodes.
+func TestCommandAtAThirdNodeIsRedirectedAtOnceAfterAMove(t *testing.T) {
+	sockettest.Run(t, testCommandAtAThirdNodeIsRedirectedAtOnceAfterAMove)
+}
+
+func testCommandAtAThirdNodeIsRedirectedAtOnceAfterAMove(t *testing.T) {
+	f := startClusterPortFixture(t)
+	client, key := f.dialClusterPort(), f.cluster.FindKey(1)
+	f.movePartition(1, 2)
+	client.sendInput("EXISTS %s\n", key)
+	client.requireLines(formatMoved(key, 16))
+	client.sendInput("EXISTS %s\nEXISTS %[1]s\n", key)
+	client.requireLines(formatMoved(key, 16), formatMoved(key, 16))
 }
 
 // Neither the library nor the earlier keys of a connection matter.
@@ -163,6 +178,36 @@ func TestNoCommandOvertakesARedirectedOne(t *testing.T) {
 			client.requireLines(map[model.NodeID]string{0: ":0", 2: formatMoved(key, 16)}[nextOwner])
 		})
 	}
+}
+
+// This node has no connection to the owner, and the routes still name it.
+func TestCommandWaitsForTheFailoverInsteadOfARedirectionToADeadNode(t *testing.T) {
+	for name, stopNode := range map[string]func(*routertest.Node){"crash": (*routertest.Node).Stop, "silence": (*routertest.Node).IgnoreRequests} {
+		sockettest.RunSubtest(t, name, func(t *testing.T) {
+			f := startClusterPortFixture(t)
+			stopNode(f.cluster.Nodes[1])
+			client := f.dialClusterPort()
+			client.sendInput("EXISTS %s\n", f.cluster.FindKey(1))
+			time.Sleep(2 * probeTimeout)
+			f.movePartition(1, 2)
+			client.requireLines(":0")
+		})
+	}
+}
+
+func TestSlotWithoutAServerIsNotRedirected(t *testing.T) {
+	sockettest.Run(t, testSlotWithoutAServerIsNotRedirected)
+}
+
+func testSlotWithoutAServerIsNotRedirected(t *testing.T) {
+	f := startClusterPortFixture(t)
+	f.cluster.SetRoute(4, wire.RouteReconfiguring, 0)
+	f.waitForServer(4, router.ServerPending)
+	client := f.dialClusterPort()
+	client.sendInput("EXISTS %s\n", f.cluster.FindKey(4))
+	time.Sleep(time.Second)
+	f.movePartition(4, 0)
+	client.requireLines(":0")
 }
 
 func TestTransactionIsRedirectedAsAWhole(t *testing.T) {

@@ -104,6 +104,8 @@ type Server struct {
 	slotRetryDeadlines [256]atomic.Int64
 	slotHistory        slotHistory
 	replies            replyQueue
+	// probeResults maps the index of a node to its last probeResult.
+	probeResults sync.Map
 	// readCtx ends when Close stops reading commands, and socketCtx when it closes the remaining sockets.
 	readCtx, socketCtx        context.Context
 	stopReading, closeSockets context.CancelFunc

@@ -176,7 +176,7 @@ func (c *connection) planExec(command *command) (reply []byte, err error) {
 		return c.executeLocally(redcon.AppendArray(nil, len(open.Commands)), open.Commands...), nil
 	} else if open.Watches == nil && c.followsRedirectedExec() { // The resend of a transaction would lack its watches.
 		// Only EXEC is redirected: go-redis would resend the queued commands that got MOVED without the others.
-		if err := c.checkSlot(part.keys[0], command.arrivalTime); err != nil {
+		if err := c.checkSlot(command, part.keys[0]); err != nil {
 			return nil, err
 		}
 	}

@@ -108,10 +108,22 @@
   test: TestTransactionWithAWatchIsNotRedirected
 - name: moved_slot_is_forwarded_at_first
   file: network/resp/redirection.go
-  text: 'now < t.movedAt[slot]+redirectionDelay || '
-  replacement: ''
+  text: 'now-redirectionDelay < t.ownedUntil[slot]'
+  replacement: 'false'
   package: network/resp
   test: TestMovedSlotIsForwardedUntilTheRedirectionDelay
+- name: redirection_needs_a_live_owner
+  file: network/resp/redirection.go
+  text: '!c.probeOwner(table, target)'
+  replacement: 'false'
+  package: network/resp
+  test: TestCommandWaitsForTheFailoverInsteadOfARedirectionToADeadNode
+- name: redirection_needs_a_server
+  file: network/resp/redirection.go
+  text: 'case t.isSubstitute(slot):'
+  replacement: 'case false:'
+  package: network/resp
+  test: TestSlotWithoutAServerIsNotRedirected
 - name: scan_lists_a_lost_slot
   file: network/resp/scan_scope.go
   text: 'startTime - scanStartSpread'
