@@ -69,15 +69,18 @@ func (s *scenario) runRandomRestore(keepsLostBranch bool) {
 	writes = append(writes, s.runRandomSteps(random, late, true)...)
 	s.killNodes(late[0])
 	s.startNodes(late[0]) // Its registration is a lost entry.
+	hasStoppedLateNode := slices.ContainsFunc(late, func(node *sim.Node) bool { return !node.IsRunning() })
 	variant := restoreVariant{restoredElectionCount: random.IntN(3), isWiped: random.IntN(2) == 0}
-	confirmed := s.GetLastConfirmed()
 	s.restoreMetadata(variant, length)
+	confirmed := s.GetLastConfirmed() // No node runs yet.
 	lacksConfirmedEntry := !s.GetState().Contains(confirmed)
 	restored := s.runRandomSteps(random, early, random.IntN(2) == 0)
+	require.True(s.t, len(early) > 1 || s.GetLastConfirmed() == confirmed, "one node cannot have confirmed an entry of the restored service")
 	s.haltMetadata(variant)
 
 	// A late node that has seen no lost entry can be a holder too, if it registers before the first one that halts the service.
 	hasSecondBranch, request := s.GetLastConfirmed() != confirmed, api.MetaRebuildRequest{Force: true}
+	require.True(s.t, !hasSecondBranch || len(early) > 1 || hasStoppedLateNode, "every running late node has seen a lost entry")
 	if keepsLostBranch {
 		request.Keep = getName(late[0])
 	}
