@@ -123,6 +123,7 @@ The files that this index omits record bugs. Those named `row-NNN-*` carry the n
 - [reproductions-and-restored-checks](reproductions-and-restored-checks.md): the independent scripts, and the tests that had excused a bug.
 - [promises](promises.md), [promises-of-version-5](promises-of-version-5.md), [promise-check](promise-check.md): a check of the binary that shares no code with it.
 - [mutations](mutations.md), [ci-lanes-and-shared-mutant-binaries](ci-lanes-and-shared-mutant-binaries.md): a table of removed guards, and CI in lanes.
+- [tests-in-simulated-time](tests-in-simulated-time.md): whole servers under `testing/synctest`, and CI without stages.
 - [golden-directories](golden-directories.md): archives of whole clusters from each release.
 
 ## Measurement
