@@ -42,16 +42,16 @@ run_static_lane() {
 }
 
 run_units_lane() {
-	run_step test_packages "$(list_packages . "$cluster_packages|$simulation_packages|$tool_packages")" -p $(((core_count + 3) / 4))
+	run_step test_matching_packages . "$cluster_packages|$simulation_packages|$tool_packages" -p $(((core_count + 3) / 4))
 }
 
 # run_simulations_lane runs all seeds, of which `go test ./...` runs a sample.
 run_simulations_lane() {
-	run_step test_packages "$(list_packages "$simulation_packages")" -run .
+	run_step test_matching_packages "$simulation_packages" '^$' -run .
 }
 
 run_race_lane() {
-	run_step test_packages "$(list_packages . "$sequential_packages|$cluster_packages|$tool_packages")" -race -p $(((core_count + 2) / 3))
+	run_step test_matching_packages . "$sequential_packages|$cluster_packages|$tool_packages" -race -p $(((core_count + 2) / 3))
 }
 
 run_mutants_lane() {
@@ -63,36 +63,36 @@ run_realtime_mutants_lane() {
 }
 
 run_processes_lane() {
-	run_step test_packages './test/process ./test/promises ./test/writes' -p 1
+	run_step go test ./test/process ./test/promises ./test/writes -p 1 -timeout 1h
 }
 
 run_race_processes_lane() {
-	run_step test_packages './test/process ./test/promises ./test/writes' -race -p 1
+	run_step go test ./test/process ./test/promises ./test/writes -race -p 1 -timeout 1h
 }
 
 run_drills_lane() {
-	run_step test_packages ./internal/tools/drill
+	run_step test_in_new_session ./internal/tools/drill -timeout 1h
 }
 
 run_race_drills_lane() {
-	run_step test_packages ./internal/tools/drill -race
+	run_step test_in_new_session ./internal/tools/drill -race -timeout 1h
 }
 
 run_runbook_lane() {
 	run_step configure_kernel_tests
-	run_step test_packages './test/runbook ./test/kernel ./test/upgrade' -p 1
+	run_step test_in_new_session ./test/runbook ./test/kernel ./test/upgrade -p 1 -timeout 1h
 }
 
 run_clients_lane() {
-	run_step test_packages ./test/clients
+	run_step go test ./test/clients -timeout 1h
 }
 
 run_tools_lane() {
-	run_step test_packages "$(list_packages "$tool_packages")" -p 2
+	run_step test_matching_packages "$tool_packages" '^$' -p 2
 }
 
 run_race_tools_lane() {
-	run_step test_packages "$(list_packages "$tool_packages" "$sequential_packages")" -race -p 2
+	run_step test_matching_packages "$tool_packages" "$sequential_packages" -race -p 2
 }
 
 run_upgrade_lane() {
@@ -110,8 +110,7 @@ run_overload_lane() {
 		while :; do :; done &
 		busy_loops+=($!)
 	done
-	# The scheduler gives each session one share. Each of the drills' 130 processes has a session, so their load generator needs one too.
-	run_step setsid --wait go test ./internal/tools/drill -timeout 1h
+	run_step test_in_new_session ./internal/tools/drill -timeout 1h
 	run_step go test ./test/writes -timeout 1h
 	kill "${busy_loops[@]}"
 }
@@ -161,14 +160,16 @@ test_rolling_upgrade() {
 	fi
 }
 
-# list_packages prints the import paths that match the first regular expression, and not the optional second.
-list_packages() {
-	go list ./... | grep -E "$1" | grep -Ev "${2:-^$}"
+# test_in_new_session is `go test` for tests whose servers have a session each. The scheduler gives each session one share, and
+# their load generator would otherwise divide its share with all other lanes.
+test_in_new_session() {
+	setsid --wait go test "$@"
 }
 
-# test_packages tests the packages in its first argument. The other arguments are flags of `go test`.
-test_packages() {
+# test_matching_packages tests the packages whose import paths match the first regular expression, and not the second.
+# The other arguments are flags of `go test`.
+test_matching_packages() {
 	local packages
-	read -rd '' -a packages <<<"$1" || true
-	go test "${packages[@]}" -timeout 1h "${@:2}"
+	mapfile -t packages < <(go list ./... | grep -E "$1" | grep -Ev "$2")
+	go test "${packages[@]}" -timeout 1h "${@:3}"
 }
