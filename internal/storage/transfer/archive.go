@@ -11,9 +11,21 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// The archive is the holder model.ArchiveNode. A pull uses it if that is its source, or once no node can supply a block.
+// The archive is the holder model.ArchiveNode. A pull uses it if that is its source, beside the one source of a second copy, or once no
+// node can supply a block.
 
-const archiveProbeInterval = 2 * time.Second
+const (
+	archiveProbeInterval = 2 * time.Second
+	// A node sends a file below minSharedFileSize before a store has answered.
+	minSharedFileSize = 8 << 20
+)
+
+// maybeShareWithArchive makes the archive a holder of a second copy's large table, whose source would otherwise send all of it.
+func (m *Manager) maybeShareWithArchive(p *pull) {
+	if p.urgency == SecondCopy && p.file.Size >= minSharedFileSize && len(m.listArchives(p.partition, p.file.ID)) > 0 {
+		m.addHolder(p, model.ArchiveNode)
+	}
+}
 
 // sendToHolder sends request to a node, or answers it from the archive.
 func (m *Manager) sendToHolder(node model.NodeID, request *wire.BlockRequest) {

@@ -240,6 +240,7 @@ func (m *Manager) pullSpans(f *fileFetch, spans []table.Span, needsAnotherPass b
 	}
 	f.enterState(fetchPulling, p)
 	m.assumeSource(p, f.source)
+	m.maybeShareWithArchive(p)
 	m.startPull(p, spans)
 }
 
