@@ -16,5 +16,7 @@ Both are `undecidable` now (`TestSkippedImportOutlastsAnEmptiedKey`, `TestImport
 
 **Cost.** Such an import writes every key of its input, once for each approval. That aborts a `WATCH`, appears in the feed, and makes more lost writes need a review.
 
-**Open.** The record of a string has its value, and the values that one batch skips can exceed an entry. The first form then refused the batch for good: its bounds are fixed, so that an import can resume.
-Such a batch now stores none of them, and the symptom remains for its keys: `TestImportWhoseSkippedValuesExceedAnEntry`. A repeated import with a new `--name` restores them.
+**Large values.** The record of a string has its value, and the values that one batch skips can exceed an entry. The first form refused the batch for good, and the second stored none of them, so the symptom remained.
+Both assumed that the bounds of a batch are fixed. They are not, since each command has its own sequence. The primary now refuses such a batch, and the import halves it (`TestImportStoresEverySkippedValueAgain`).
+
+**Open.** A replay that has only the items of the first loss cannot know of the import that the second has taken (`TestImportOfASecondLossThatIsReplayedSeparately`).

@@ -30,7 +30,7 @@ func (r *runner) executeImport(write *Write, response *wire.Response) bool {
 	}
 	r.view.KeepsDeleted = batch.AfterLoss == model.LossKeepDeleted && r.source.GetLossMark() != 0
 	// With any other policy the key would be absent after a lost delete, whether the replay precedes the import or follows it.
-	r.view.ConfirmsExisting = batch.AfterLoss == model.LossRecreateDeleted && !write.omitsConfirmations
+	r.view.ConfirmsExisting = batch.AfterLoss == model.LossRecreateDeleted
 	if r.view.OpenKey(write.Entry.Key); r.view.GetError() != nil {
 		return false
 	}

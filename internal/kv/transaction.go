@@ -103,12 +103,7 @@ func (m *Machine) evaluateTransaction(write *Write, wait ExpiryWait, result *Res
 	case !isExecuted:
 		return OutcomeUnchanged
 	}
-	outcome := run.finishTransaction(write, result)
-	if outcome == OutcomeRefused && run.view.ConfirmsExisting {
-		write.omitsConfirmations, *result = true, Result{}
-		return m.evaluateTransaction(write, wait, result)
-	}
-	return outcome
+	return run.finishTransaction(write, result)
 }
 
 // executeWithRecovery turns a panic into the failure of the run, which has stored nothing. The client's retries would otherwise

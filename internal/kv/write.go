@@ -23,8 +23,6 @@ type Write struct {
 	reads *tableReads
 	// awaitsIndex is set if the last Evaluate has found the index of the log incomplete.
 	awaitsIndex bool
-	// omitsConfirmations is set once the keys that the batch of an import skips have not fit into its entry.
-	omitsConfirmations bool
 }
 
 // storedVersion is what the tables of manifest hold for the key of a write.

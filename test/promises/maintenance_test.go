@@ -76,9 +76,9 @@ func runUpgradeWithFaults(c *cluster) {
 	}
 	restartWith(previous, c.chooseOne("stop", "kill"), "all")
 	restartWith(c.currentBinary, "power-cut --torn", "all")
-	require.Equal(c.t, 4, c.getStatus().ClusterVersion, "cluster version before upgrade finalize")
+	require.Equal(c.t, 5, c.getStatus().ClusterVersion, "cluster version before upgrade finalize")
 	c.restartUntilSuccess("upgrade", "finalize")
-	require.Equal(c.t, 5, c.getStatus().ClusterVersion, "cluster version after upgrade finalize")
+	require.Equal(c.t, 6, c.getStatus().ClusterVersion, "cluster version after upgrade finalize")
 	c.requireExitCode(0, nil, "settings", "set", "lease=400ms", "replace_lone_after=5s", "mark_holders=3")
 	c.recoverFromLoneSurvivor(id, c.chooseOne(c.waitForState(id, "healthy").Replicas...))
 }

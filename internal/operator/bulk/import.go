@@ -73,8 +73,8 @@ type partitionQueue struct {
 	key      []byte
 	progress model.ImportProgress
 	commands []loadCommand
-	// batchCost bounds the next batch.
-	batchCost int
+	// batchCost bounds the next batch, and so does commandLimit unless it is 0.
+	batchCost, commandLimit int
 	// isScheduled is set while the queue is in importer.ready, or a worker sends its batch.
 	isScheduled bool
 }
@@ -252,11 +252,17 @@ func (i *importer) advanceQueue(ctx context.Context, queue *partitionQueue) erro
 	commands := queue.commands
 	i.mutex.Unlock()
 	count := 1
-	for cost := commands[0].cost; count < len(commands) && cost+commands[count].cost <= queue.batchCost; count++ {
+	for cost := commands[0].cost; count < len(commands) && count != queue.commandLimit && cost+commands[count].cost <= queue.batchCost; count++ {
 		cost += commands[count].cost
 	}
-	if err := i.sendBatch(ctx, queue, commands[:count]); err != nil {
+	switch err := i.sendBatch(ctx, queue, commands[:count]); {
+	case errors.Is(err, router.ErrInvalid) && i.AfterLoss == model.LossRecreateDeleted && count > 1:
+		// The entry also stores the values of the keys that the batch skips, whose sizes only the primary knows.
+		queue.commandLimit = count / 2
+	case err != nil:
 		return err
+	case count == queue.commandLimit:
+		queue.commandLimit += 1 + count/2
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()

@@ -114,6 +114,38 @@ func TestResumedImportAppliesEachRecordOnce(t *testing.T) {
 	}
 }
 
+func TestImportStoresEverySkippedValueAgain(t *testing.T) {
+	s, largest := newMemoryStore(t, model.KeyHashSlot, 1), strings.Repeat("x", model.MaxValueSize)
+	var input strings.Builder
+	for index := range 200 {
+		key, value := fmt.Sprint("key", index), "file"
+		if index%20 < 2 {
+			s.runCommand("SET", key, largest)
+		}
+		if index == 100 {
+			value = largest
+		}
+		fmt.Fprintf(&input, `{"key":%q,"value":%q}`+"\n", key, value)
+	}
+	partition := s.partitions[0]
+	entryCount := len(partition.entries)
+	partition.lossMark = uint64(entryCount + 1)
+	result, err := Import(t.Context(), s.newCluster(), ImportOptions{
+		Paths: []string{writeInput(t, input.String())}, AfterLoss: model.LossRecreateDeleted, ReportProgress: func(ImportResult) {},
+	})
+	require.NoError(t, err)
+	require.Equal(t, []int64{180, 20}, []int64{result.ImportedCount, result.ExistingCount})
+	storedKeys := map[string]bool{}
+	for _, entry := range partition.entries[entryCount:] {
+		for key := range entry.UserKeys() {
+			storedKeys[string(key)] = true
+		}
+	}
+	for index := range 200 {
+		require.Contains(t, storedKeys, fmt.Sprint("key", index))
+	}
+}
+
 func TestRepeatedBatchHasNoEffect(t *testing.T) {
 	s, isLost := newMemoryStore(t, model.KeyHashSlot, 1), true
 	s.filter = func(_ *router.Request, execute func() (*wire.Response, error)) (*wire.Response, error) {

@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -98,6 +99,9 @@ func (s *memoryStore) runTransaction(request *router.Request) (*wire.Response, e
 	partition := s.partitions[s.keyMap.FindPartition(request.Key)]
 	switch partition.machine.Evaluate(&write, kv.ExpiryWait{}, &result) {
 	case kv.OutcomeRefused:
+		if result.Response.Status == wire.StatusInvalid {
+			return nil, fmt.Errorf("%w: %s", router.ErrInvalid, result.Response.Detail)
+		}
 		return nil, errors.New(result.Response.Detail)
 	case kv.OutcomeUnchanged:
 		return &result.Response, nil

@@ -14,17 +14,22 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// importLists sends the first batch of an import, which has a list with one item for each of keys.
+// importLists is sendImportBatch, and requires success.
 func (p *testPartition) importLists(policy model.LossPolicy, keys ...string) model.ImportProgress {
+	response, err := p.sendImportBatch(policy, keys...)
+	require.NoError(p.t, err)
+	return model.DecodeImportProgress(response.Value)
+}
+
+// sendImportBatch sends the first batch of an import, which has a list with one item for each of keys.
+func (p *testPartition) sendImportBatch(policy model.LossPolicy, keys ...string) (*wire.Response, error) {
 	batch := model.Transaction{Protocol: 2, Import: &model.ImportBatch{Sequence: 1, AfterLoss: policy}}
 	for _, key := range keys {
 		attributes := command.LoadAttributes{Type: model.TypeList}.Append(nil)
 		batch.Commands = append(batch.Commands, newWords(command.NameLoad, []byte(key), attributes, []byte("imported")))
 	}
 	request := router.Request{Operation: wire.OperationTransaction, Key: []byte("salvor.import.0"), Value: model.Append(nil, &batch)}
-	response, err := p.Execute(context.Background(), request)
-	require.NoError(p.t, err)
-	return model.DecodeImportProgress(response.Value)
+	return p.Execute(context.Background(), request)
 }
 
 func TestLaterElementSupersedesNoImportedCollection(t *testing.T) {
@@ -71,7 +76,8 @@ func TestImportOfASecondLossThatWasSkippedBecauseOfTheFirst(t *testing.T) {
 	require.Equal(t, "applied undecidable", p.replayItems(Options{}))
 }
 
-func TestImportWhoseSkippedValuesExceedAnEntry(t *testing.T) {
+// The import then sends fewer keys at a time.
+func TestBatchWhoseSkippedValuesExceedAnEntryIsRefused(t *testing.T) {
 	p := newTestPartition(t)
 	defer p.cluster.Close()
 	keys := []string{"a", "b", "c", "d"}
@@ -79,7 +85,24 @@ func TestImportWhoseSkippedValuesExceedAnEntry(t *testing.T) {
 		p.runCommands("SET " + key + " " + strings.Repeat("x", model.MaxValueSize))
 	}
 	p.loseWrites("DEL a", false)
-	progress := p.importLists(model.LossRecreateDeleted, append(keys, "new")...)
-	require.Equal(t, model.ImportProgress{Sequence: 1, ImportedCount: 1, ExistingCount: 4}, progress)
-	knownbug.ExpectSymptom(t, 6307, p.replayItems(Options{}) == string(OutcomeApplied), "the replay deletes a key that the import has skipped")
+	_, err := p.sendImportBatch(model.LossRecreateDeleted, keys...)
+	require.ErrorContains(t, err, "of a transaction take at most")
+	p.importLists(model.LossRecreateDeleted, keys[:2]...)
+	require.Equal(t, "undecidable", p.replayItems(Options{}))
+}
+
+func TestImportOfASecondLossThatIsReplayedSeparately(t *testing.T) {
+	p := newTestPartition(t)
+	defer p.cluster.Close()
+	p.runScript("SET k old")
+	p.loseWrites("DEL k", false)
+	firstItems := p.items
+	p.loseRequests(func() { p.importLists(model.LossRecreateDeleted, "k") }, false)
+	laterItems := p.items[len(firstItems):]
+	p.items = firstItems
+	require.Equal(t, "applied", p.replayItems(Options{}))
+	p.items = laterItems
+	outcomes := p.replayItems(Options{})
+	knownbug.ExpectSymptom(t, 6307, p.runCommands("EXISTS k;") == "0" && !strings.Contains(outcomes, string(OutcomeUndecidable)),
+		"the key that the import has skipped is absent, and no write needs a review")
 }
