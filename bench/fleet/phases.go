@@ -45,10 +45,11 @@ func (p *phase) setWorkers(workers []worker) {
 	}
 }
 
-// isCausedBy reports whether the stall was running at an event. The probes that follow the fault begin slightly later.
+// isCausedBy reports whether the stall was running at an event. After the fault, one probe may still succeed
+// before the last node has frozen, so the next counts too.
 func (s stall) isCausedBy(event float64, isFault bool) bool {
 	if isFault {
-		return s.Start <= event+faultProbeSeconds+0.1 && s.End > event
+		return s.Start <= event+2*writableProbeSeconds && s.End > event
 	}
 	return s.Start <= event && s.End > event
 }
