@@ -416,3 +416,63 @@ where a row names separate machines.
 
 `bench/node-loss.sh 12`. In one run of c997b488 on 16 idle cores, every partition had three copies within 19 s, with no failed write.
 The disks were then 87 to 88% full, and 62% of the writes of the next 30 s failed. On a busy machine, 25% failed during the rebuild and 51% after it.
+
+## Mass recovery of 400 local nodes
+
+The scripts of this section and the next are in e2314da2.
+
+`bench/outage.py ./salvor default --tls` runs `bench/outage.yaml`: 400 nodes, 48,000 partitions and 10,000 operations/s. 250 nodes restart, and about 34,000 partitions become writable. Above 64 nodes, the launcher shares 8,000 syncs a second among them.
+The two programs ran alternately, and every completed run passed its history check. 56ceeca has two runs: in a third, the host withheld cores and its cluster did not start.
+
+| | 56ceeca | 6dbd5ebd | Goal |
+| --- | --- | --- | --- |
+| Time to writable, s | 2.31; 2.27 | 2.27 (2.14-2.59) | 1.5 |
+| Three copies, s | 7.03; 6.46 | 7.31 (7.02-8.51) | 4 |
+| Write p50 before the outage, ms | 155; 157 | 293 (289-311) | |
+
+With expiring keys (`conditional_share: 0.1`) and `salvor diagnose` running throughout, c75f3643 takes 2.50 (2.47-3.05) s until writable, and 7.95 (7.07-8.05) s until three copies.
+The fixes since 2832b2e1 show [no cost](cost-of-the-fixes-of-version-5.md#all-fixes-together) here or in the write latency.
+
+Against 56ceeca, the time to writable is unchanged, and three copies take longer. Writes take almost twice as long, since remote marks are now on by default.
+The [limits](outage-with-marks.md) are the one disk under 400 logs, and the 21 cores that the load alone takes.
+
+## 960 nodes on 120 hosts
+
+`bench/hosts.py ./salvor 120 '{lease: 1500ms}'` at d8765401 runs 960 local nodes in three zones, with 48,000 partitions, TLS and 1,000 operations/s. A random half of the hosts loses power and returns at once.
+About 24,000 partitions become writable again. All three runs passed their history checks, and every partition started with its copies on three hosts in three zones.
+
+One machine needs that longer lease: with the default of 400 ms, idle nodes take over half of its 32 cores, and the cluster was not healthy after 45 s.
+On 120 VMs of three cores, with default settings (2fede8aa), it was healthy after 6 s. In two power losses of half of the hosts, `status` showed every partition writable after 2.1 and 3.2 s,
+and three copies after 5.9 and 5.8 s. No approval was needed, and the history passed ([run](dark-site-on-separate-machines.md#960-nodes-on-120-machines)). The table is for the local runs.
+
+| | tmpfs, two runs | One disk, one run |
+| --- | --- | --- |
+| Healthy after the first start, s | 9.8; 8.9 | 10.7 |
+| Time to writable, s | 3.3; 3.4 | 5.3 |
+| Three copies, s | 6.6; 6.8 | 15.2 |
+| Metadata leader without failures, 20 to 30 s after that start: cores | 1.1; 1.1 | 0.9 |
+| Read; written, MB/s | 1.7 to 1.8; 42 to 46 | 0.9; 19 |
+| In the 6 s after the power cut: CPU-seconds | 8.7; 8.6 | 8.0 |
+| Written, MB | 461; 443 | 441 |
+| In the recovery: CPU-seconds | 11.6; 11.4 | 21.2 |
+| Written, MB | 478; 476 | 938 |
+| Peak resident memory, MiB | 1,091; 1,252 | 953 |
+
+The leader's bytes include its sockets and its files. The [journal](leader-load-of-many-nodes.md) has the failed runs.
+
+## Rebuild on separate machines
+
+Of six four-core VMs with TLS and partitions of 1.5 GB, two were lost. The other four took 2,250 writes/s each as primaries. Their traffic passed through tunnels with a round trip of 2 ms,
+in which bare TCP carried 226 to 307 MB/s into each; the disks wrote 1.7 GB/s or more. Each row is one run of d4ca2c80, on noisy hosts.
+
+| `rebuild set --rate` | MB/s into a node | Write p99 in ms, without and with the rebuild |
+| --- | --- | --- |
+| 20MB/s | 20 | 49, 53 |
+| 83MB/s | 80 | 49, 133 |
+| 167MB/s | 132 | 49, 371 |
+| auto, with second copies | 120 | 46, 179 |
+
+Of 42 such VMs with 7 GB each, 14 were lost beside 30,000 operations/s. In one run of 5ca4d110 the others received 83 MB/s each, at about 1.8 times the usual write p99. Every partition was writable
+after 30 s, and had three copies after 48 s.
+
+To copy 120 TB in an hour, each of 400 nodes needs 83 MB/s, or each of 200 needs 167. On these machines neither fits the latency budget, probably because of the tunnels' cost for each packet.

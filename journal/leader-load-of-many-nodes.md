@@ -17,7 +17,7 @@ The changes were not timed one by one. Their cost: an idle node notices a frozen
 With them the leader answered, but with the default lease and one disk the cluster was still not healthy after 50 s. It had one election, and 376 times a node was declared down, while a sample showed only ten busy cores.
 The disk was a wrong guess: on tmpfs, 23,010 partitions were dead after 45 s.
 
-**With a lease of 1.5 s** the cluster is healthy in 10 s, and [recovers from a power cut](../docs/performance.md#960-nodes-on-120-hosts). 5ca4d110 was not run with that lease, so this shows no gain of the changes above.
+**With a lease of 1.5 s** the cluster is healthy in 10 s, and [recovers from a power cut](earlier-figures.md#960-nodes-on-120-hosts). 5ca4d110 was not run with that lease, so this shows no gain of the changes above.
 Two pairs on [400 nodes](outage-with-marks.md#a-profile-of-the-whole-machine) are their only timing.
 
 **Open.**
