@@ -3,7 +3,7 @@
 
 # The tests of these lanes wait in real time, so each lane has its cores to itself. An entry is NAME:CORE_COUNT. The lanes
 # start as cores become free, the earlier ones first, so the list begins with the longest.
-readonly realtime_lanes=(overload:4 race_processes:8 promises:12 processes:8 upgrade:12 race_drills:8 realtime_mutants:4 drills:8 runbook:8 clients:4 tools:4 race_tools:4)
+readonly realtime_lanes=(overload:4 race_processes:8 promises:12 realtime_mutants:4 race_tools:4 upgrade:12 processes:8 runbook:8 race_drills:8 drills:8 clients:4 tools:4)
 # The results of these lanes do not depend on their speed. They run at once, on the CPU time that the other lanes leave.
 readonly background_lanes=(mutants simulations race units static)
 
@@ -51,7 +51,10 @@ run_simulations_lane() {
 }
 
 run_race_lane() {
-	run_step test_matching_packages . "$sequential_packages|$cluster_packages|$tool_packages" -race -p $(((core_count + 2) / 3))
+	run_step test_race_in_shards internal/meta/consensus &
+	run_step test_race_in_shards internal/server &
+	run_step test_matching_packages . "$sequential_packages|$cluster_packages|$tool_packages|/(consensus|server)$" -race -p $(((core_count + 2) / 3))
+	wait
 }
 
 run_mutants_lane() {
@@ -159,6 +162,14 @@ test_rolling_upgrade() {
 		echo "== The rolling upgrade is not tested: it needs commit $last_release in the history."
 	fi
 }
+
+# test_race_in_shards runs each test of a package in a process of its own, since simulated time has one thread under the race detector.
+test_race_in_shards() (
+	set -o pipefail
+	local binary=$TMPDIR/${1##*/}.race.test
+	go test -race -c -o "$binary" "./$1" && cd "$1" &&
+		"$binary" -test.list '^(Test|Fuzz)' | xargs -P $(((core_count + 3) / 4)) -I NAME "$binary" -test.run '^NAME$' -test.timeout 1h | sed '/^PASS$/d'
+)
 
 # test_in_new_session is `go test` for tests whose servers have a session each. The scheduler gives each session one share, and
 # their load generator would otherwise divide its share with all other lanes.

@@ -25,7 +25,7 @@ What it cannot do:
 
 - A request takes no time. Five tests had relied on some, and a closed loop without a pause stops the clock.
 - A goroutine that waits for a `sync.Mutex` stops the clock too. `consensus` therefore has channel mutexes where a test stalls the holder. Slow syncs on all files of a node deadlocked on the log's mutex.
-- Go 1.26's race detector can crash if two threads run the timers of a bubble, so it runs them with `GOMAXPROCS=1`.
+- Go 1.26's race detector can crash if two threads run the timers of a bubble, so it runs them with `GOMAXPROCS=1`. `consensus` then took 304 s, and 93 s with a process for each test, four at a time.
 - The order of goroutines still varies. One test of the router failed 1 of 30 runs, because two sources of routes were equally valid.
 
 `internal/server` now runs three members, five nodes and 64 clients, and bounds each write at 1 s during a kill, a freeze, a cut or a rolling restart. That bound
