@@ -116,6 +116,9 @@ func getMedian[Value ~int64](values []Value) Value {
 
 func (d *Detector) addHeartbeatGap(node model.NodeID, gap time.Duration) {
 	lateness, samples := max(gap-model.GetHeartbeatInterval(d.lease), time.Nanosecond), &d.nodes[node].delays.samples[signalHeartbeat]
+	if lateness > signalRules[signalHeartbeat].minDelay {
+		d.nodes[node].stalls.lateAt = d.now
+	}
 	if len(*samples) == 0 || lateness > (*samples)[0] {
 		*samples = append((*samples)[:0], lateness)
 	}
@@ -127,6 +130,7 @@ func (d *Detector) addHeartbeatGap(node model.NodeID, gap time.Duration) {
 func (d *Detector) addDelays(node model.NodeID, report *wire.HealthReport) {
 	if samples := &d.nodes[node].delays.samples[signalDisk]; report.DiskDelay > 0 {
 		*samples = append(*samples, report.DiskDelay)
+		d.nodes[node].stalls.addDiskDelay(report.DiskDelay, d.now)
 		history, expiry := &d.nodes[node].delays, d.now+min(slowSyncFactor*report.DiskDelay, maxSlowSyncMemory)
 		if expiry > history.slowSyncExpiry && !d.IsImpaired(node) {
 			history.slowSync, history.slowSyncExpiry = report.DiskDelay, expiry
@@ -300,6 +304,7 @@ func (d *Detector) closeWindow(conditions Conditions) {
 			slowCount++
 		}
 	}
+	d.blameStalledDisks(!conditions.IsRecovering && slowCount <= d.getMaxSlowCount())
 	if conditions.IsRecovering || slowCount > d.getMaxSlowCount() {
 		return
 	}

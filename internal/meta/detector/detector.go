@@ -1,8 +1,9 @@
 // Package detector finds the nodes that send heartbeats but fail or delay their work, and tells how long a silent node
 // may take before it counts as down. It has no clock and no I/O. Its verdicts affect only availability.
 //
-// Two rules blame a node. silence.go takes the smallest set of nodes that explains the unanswered probes. delay.go
-// takes the nodes whose disk, link or heartbeats are persistently far slower than the cluster's. Neither blames many
+// Three rules blame a node. stall.go takes a disk that alone has stalled.
+// silence.go takes the smallest set of nodes that explains the unanswered probes. delay.go
+// takes the nodes whose disk, link or heartbeats are persistently far slower than the cluster's. None blames many
 // nodes at once, because then the cause is not theirs, unless domain.go finds them to be one rack or zone. See journal/node-health.md.
 package detector
 
@@ -35,6 +36,7 @@ type nodeState struct {
 	silences                []wire.PeerDelay
 	unforwarded             []model.NodeID
 	delays                  delayHistory
+	stalls                  stallHistory
 	lateness                latenessHistory
 	// wasFast is set for each signal that has been below its minDelay. isInSlowDomain holds for the last window.
 	wasFast        [signalCount]bool

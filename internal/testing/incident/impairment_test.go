@@ -239,3 +239,21 @@ func TestNodeThatItsPeersHearOutlastsAStalledHeartbeatConnection(t *testing.T) {
 		s.waitForWriteSet(s.b, s.c)
 	})
 }
+
+func TestDiskThatStallsNowAndThenLosesItsRolesAtTheFirstStall(t *testing.T) {
+	runScript(t, sixNodes, func(s *scenario) {
+		s.runLoad(5 * time.Second)
+		s.a.StallDisk(2 * time.Second)
+		s.runLoad(5 * time.Second)
+		require.Zero(s.t, s.countRoles(s.a))
+		s.requireImpairment(s.a, "its disk is slow")
+		s.runLoad(3 * time.Second)
+		epochSum := s.sumEpochs()
+		for range 4 {
+			s.a.StallDisk(2 * time.Second)
+			require.Less(s.t, s.runLoad(8*time.Second), 500*time.Millisecond)
+		}
+		require.Equal(s.t, epochSum, s.sumEpochs())
+		require.True(s.t, s.RunUntil(2*waitTimeout, s.IsHealthy))
+	})
+}
