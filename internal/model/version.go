@@ -22,6 +22,8 @@ const (
 // Gates of cluster version 6. Each feature that the last release cannot decode has one, which is named for the feature. Code asks
 // HasVersion about a gate, never about a number. A gate is deleted, with the code for its absence, once MinClusterVersion reaches it.
 const (
+	// StampedSectorVersion permits format 3 of the sectors of a node's log.
+	StampedSectorVersion ClusterVersion = 6
 	// DuplexLinkVersion permits wire.LinkControl.
 	DuplexLinkVersion ClusterVersion = 6
 	// ClusterPortVersion permits Definition.ClusterClientPorts and wire.RebuildReport.ClusterClientPort.

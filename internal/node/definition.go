@@ -63,6 +63,9 @@ func (n *Node) adoptDefinition(definition *model.Definition) (hasChanged bool) {
 	n.identity.current.Definition = definition
 	n.updateArchiver()
 	n.separateCatalogCopies()
+	if definition.HasVersion(model.StampedSectorVersion) {
+		n.log.EnableStamps()
+	}
 	if n.options.OnDefinition != nil {
 		n.options.OnDefinition(definition)
 	}

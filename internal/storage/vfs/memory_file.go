@@ -20,27 +20,57 @@ func IsZero(data []byte) bool {
 	return true
 }
 
-// blankHeaderLength is the part of a blank that is not zeros.
-const blankHeaderLength = 32
+// A blank is zeros, except for a header and a stamp at the end of each block.
+const blankHeaderLength, blankBlockSize, blankStampLength = 32, 512, 8
 
-// IsBlank reports whether data has the shape of the sector with which a log file is preallocated: a header whose file number,
-// at offset 16, is 0, and no body.
+// IsBlank reports whether data has the shape of the sector with which a log file is preallocated. Its file number, at offset 16, is 0.
 func IsBlank(data []byte) bool {
-	return len(data) == SectorSize && IsZero(data[16:24]) && IsZero(data[blankHeaderLength:])
+	if len(data) != SectorSize || !IsZero(data[16:24]) {
+		return false
+	}
+	for start := 0; start < SectorSize; start += blankBlockSize {
+		if !IsZero(data[max(start, blankHeaderLength) : start+blankBlockSize-blankStampLength]) {
+			return false
+		}
+	}
+	return true
 }
 
 // memorySector is one sector of a file. Bytes beyond len(data) are zero, so preallocation is cheap.
 type memorySector struct {
 	data   []byte
 	shared bool // data may belong to a clone too, and is copied before a write
+	// isBlank means that data has only the header and the stamps.
+	isBlank bool
+}
+
+// getData returns a prefix of the sector, which may be a new buffer.
+func (s *memorySector) getData() []byte {
+	if !s.isBlank {
+		return s.data
+	}
+	data := make([]byte, SectorSize)
+	stamps := s.data[copy(data[:blankHeaderLength], s.data):]
+	for end := blankBlockSize; end <= SectorSize; end += blankBlockSize {
+		stamps = stamps[copy(data[end-blankStampLength:end], stamps):]
+	}
+	return data
 }
 
 func (s *memorySector) write(data []byte, offset int) {
-	if offset >= len(s.data) && IsZero(data) {
+	if !s.isBlank && offset >= len(s.data) && IsZero(data) {
 		return
 	}
 	if IsBlank(data) {
-		*s, data = memorySector{}, data[:blankHeaderLength]
+		compact := append(make([]byte, 0, blankHeaderLength+SectorSize/blankBlockSize*blankStampLength), data[:blankHeaderLength]...)
+		for block := range slices.Chunk(data, blankBlockSize) {
+			compact = append(compact, block[blankBlockSize-blankStampLength:]...)
+		}
+		*s = memorySector{data: compact, isBlank: true}
+		return
+	}
+	if s.isBlank {
+		*s = memorySector{data: s.getData()}
 	}
 	if s.shared {
 		*s = memorySector{data: slices.Clone(s.data)}
@@ -71,6 +101,7 @@ func (n *memoryInode) resize(size int64) {
 		clear(n.sectors[index+1:])
 		n.sectors = n.sectors[:index+1]
 		last := &n.sectors[index]
+		last.data, last.isBlank = last.getData(), false
 		last.data = last.data[:min(len(last.data), int(size%SectorSize))]
 	}
 }
@@ -79,8 +110,9 @@ func (n *memoryInode) read(buffer []byte, offset int64) {
 	for len(buffer) > 0 {
 		index, start := int(offset/SectorSize), int(offset%SectorSize)
 		length, copied := min(len(buffer), SectorSize-start), 0
-		if index < len(n.sectors) && start < len(n.sectors[index].data) {
-			copied = copy(buffer[:length], n.sectors[index].data[start:])
+		if index < len(n.sectors) {
+			data := n.sectors[index].getData()
+			copied = copy(buffer[:length], data[min(start, len(data)):])
 		}
 		clear(buffer[copied:length])
 		buffer, offset = buffer[length:], offset+int64(length)

@@ -17,9 +17,10 @@ import (
 // encodeBlank completes a sector whose other bytes are zeros. Its file number is 0, which every release takes for an earlier use.
 func encodeBlank(sector []byte, name fileName, index int) {
 	order := binary.LittleEndian
-	order.PutUint32(sector[8:], formatVersion)
+	order.PutUint32(sector[8:], plainVersion)
 	order.PutUint32(sector[12:], uint32(index))
 	order.PutUint64(sector[24:], name.number)
+	writeStamps(sector, 0, index)
 	order.PutUint64(sector, xxh3.Hash(sector[8:]))
 }
 
@@ -59,23 +60,26 @@ func writeBlanksAt(file vfs.File, name fileName, indexes []int) error {
 	return nil
 }
 
-// replaceZeros durably writes a blank to each sector of zeros in the spare or free file name. Earlier releases preallocated with zeros.
-func (l *Log) replaceZeros(name fileName) error {
+// prepareForFrames durably writes a blank to each sector of the spare or free file name that could not show a torn write: one of
+// zeros, with which earlier releases preallocated, and if needsStamps is set one without stamps.
+func (l *Log) prepareForFrames(name fileName, needsStamps bool) error {
 	file, err := l.fs.Open(name.getPath())
 	if err != nil {
 		return err
 	}
-	var zeroed []int
+	var replaced []int
 	reader := sectorReader{id: l.id}
 	err = reader.readSectors(file.ReadAt, 0, name.sectorCount, func(index int, sector []byte) error {
-		if _, kind, _ := reader.classifySector(sector, name, index); kind == sectorZeroed {
-			zeroed = append(zeroed, index)
+		_, kind, _ := reader.classifySector(sector, name, index)
+		isOwn := kind != sectorUnreadable && kind != sectorForeign
+		if kind == sectorZeroed || needsStamps && isOwn && countBlocksBefore(name.number+1, sector, index) < blockCount {
+			replaced = append(replaced, index)
 		}
 		return nil
 	})
-	if err == nil && len(zeroed) > 0 {
+	if err == nil && len(replaced) > 0 {
 		file = vfs.UseDirectWrites(file)
-		if err = writeBlanksAt(file, name, zeroed); err == nil {
+		if err = writeBlanksAt(backgroundFile{file}, name, replaced); err == nil {
 			err = file.Sync()
 		}
 	}

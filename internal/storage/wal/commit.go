@@ -17,6 +17,8 @@ type commitState struct {
 	// unopened is a used spare that could not be opened, or nil.
 	unopened *logFile
 	writer   sectorWriter
+	// format is Log.nextFormat as of the last step. A change requires Log.mutex.
+	format sectorFormat
 }
 
 // commitStep is the I/O of one call of Sync.
@@ -68,18 +70,19 @@ func (l *Log) planStep() (step commitStep, requiredSectorCount int, err error) {
 	if l.failed.segment != nil {
 		return l.failed, 0, nil
 	}
+	l.format = l.nextFormat
 	l.takeIncomingRecords()
 	if l.active != nil && l.unopened == nil && !l.prefersNextSegment() {
-		step.records = l.unwritten.getPrefix(l.applyRotation(), l.active.unallocated.countUsableSectors())
+		step.records = l.unwritten.getPrefix(l.applyRotation(), l.active.unallocated.countUsableSectors(), l.format)
 	}
 	if step.records.recordCount > 0 {
-		step.frame = l.active.unallocated.allocateFrame(l.written+1, step.records)
+		step.frame = l.active.unallocated.allocateFrame(l.written+1, step.records, l.format)
 		l.unwritten.removePrefix(step.records)
 		l.written, l.active.last = step.frame.getLast(), step.frame.getLast()
 		step.segment = l.active
 	} else if l.unwritten.recordCount > 0 {
-		firstRecord := l.unwritten.getPrefix(1, math.MaxInt)
-		requiredSectorCount = firstRecord.countRequiredSectors() + regionGap
+		firstRecord := l.unwritten.getPrefix(1, math.MaxInt, l.format)
+		requiredSectorCount = firstRecord.countRequiredSectors(l.format) + regionGap
 	}
 	return step, requiredSectorCount, nil
 }
@@ -91,7 +94,7 @@ func (l *Log) takeIncomingRecords() {
 	if l.incoming.recordCount == 0 || hasRest && l.unwritten.getLength()+l.incoming.getLength() > maxFrameLength {
 		return
 	}
-	l.peakBatchSectorCount = max(l.peakBatchSectorCount, l.incoming.countRequiredSectors())
+	l.peakBatchSectorCount = max(l.peakBatchSectorCount, l.incoming.countRequiredSectors(l.format))
 	l.outgoing.clearRecords()
 	if hasRest {
 		l.outgoing.addRecords(l.unwritten)
@@ -106,7 +109,7 @@ func (l *Log) takeIncomingRecords() {
 // prefersNextSegment reports whether the unwritten records skip the active segment's last sectors, because a split would cost
 // one more sync. A log that lacks a spare uses every sector. It requires l.mutex.
 func (l *Log) prefersNextSegment() bool {
-	requiredCount, usableCount := l.unwritten.countRequiredSectors(), l.active.unallocated.countUsableSectors()
+	requiredCount, usableCount := l.unwritten.countRequiredSectors(l.format), l.active.unallocated.countUsableSectors()
 	return requiredCount > usableCount && usableCount <= l.active.name.sectorCount/maxSkippedDivisor &&
 		len(l.spares) >= spareCount && requiredCount+regionGap <= l.spares[0].sectorCount
 }

@@ -108,7 +108,8 @@ func generateOperation(t *rapid.T) operation {
 // runProcess opens the log and runs operations until one fails. It reports whether all succeeded.
 func runProcess(t require.TestingT, disk *fault.Disk, model *logModel, operations []operation) bool {
 	var visited []Record
-	log, replay, err := Open(disk.FS(), smallOptions, collectRecords(&visited))
+	options := Options{MaxSize: smallOptions.MaxSize, UsesStamps: model.prepared%2 == 1} // The runs mix both formats.
+	log, replay, err := Open(disk.FS(), options, collectRecords(&visited))
 	if err != nil {
 		require.ErrorIs(t, err, syscall.EIO)
 		return false

@@ -73,10 +73,10 @@ func findAffectedRecords(records []Record, header sectorHeader, kind fileKind) (
 	if kind == kindSegment {
 		first = slices.IndexFunc(records, func(record Record) bool { return record.LSN == header.frame.first })
 	}
-	sectorStart, offset := (header.index-header.frame.dataStart)*sectorBodyLength, header.frame.tableLength
+	sectorStart, offset := (header.index-header.frame.dataStart)*header.frame.format.getBodyLength(), header.frame.tableLength
 	for i := first; i < first+header.frame.recordCount; i++ {
 		end := offset + len(records[i].Payload)
-		if max(offset, sectorStart) < min(end, sectorStart+sectorBodyLength) {
+		if max(offset, sectorStart) < min(end, sectorStart+header.frame.format.getBodyLength()) {
 			indexes = append(indexes, i)
 		}
 		offset = end
@@ -273,9 +273,9 @@ func TestUnreadableDiskFailsOpenAndErasesNothing(t *testing.T) {
 func TestUnknownFormatVersionFailsOpen(t *testing.T) {
 	fs, _, frames, _ := buildSingleRecordFrames(t, 1)
 	sector := readSector(t, fs, frames[0])
-	sector[8] = formatVersion + 1
+	sector[8] = formatStamped.getVersion() + 1
 	binary.LittleEndian.PutUint64(sector, xxh3.Hash(sector[8:]))
 	writeSector(t, fs, frames[0], sector)
 	_, _, err := Open(fs, Options{}, ignoreRecord)
-	require.ErrorContains(t, err, "format version 3, expected at most 2")
+	require.ErrorContains(t, err, "format version 4, expected at most 3")
 }

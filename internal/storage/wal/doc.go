@@ -35,8 +35,11 @@
 //	56  u32  frame: total payload length
 //	60       4,036 bytes of the frame or the copy, padded with zeros
 //
-// A new file is filled with blanks. A blank has the checksum, the version and the index, and at offset 24 the number
-// that the file had then. All its other bytes are zeros.
+// In version 3 the last 8 bytes of each 512 are a stamp: the file number's low 4 bytes, and a hash of them and the block's address.
+// The 64 bytes that the stamps replace are at offset 60, and 3,972 bytes of the frame or the copy follow them.
+//
+// A new file is filled with blanks. A blank has the checksum, version 2, the index, at offset 24 the number
+// that the file had then, and the stamps of file number 0. All its other bytes are zeros.
 //
 // The catalog is a mirrored file (see package vfs) of unsigned varints. The listed files come first, and
 // then those that await removal or reuse:

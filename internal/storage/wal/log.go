@@ -104,6 +104,9 @@ type Log struct {
 	isDiskFull bool
 	// isSuspended is set from Suspend until Resume.
 	isSuspended bool
+	// nextFormat is that of new frames. Files up to lastUnstampedNumber, which is 0 before EnableStamps, may have sectors without stamps.
+	nextFormat          sectorFormat
+	lastUnstampedNumber uint64
 
 	commitState
 }

@@ -86,7 +86,7 @@ func (l *Log) repairFiles(replayed *replayer, last *scannedFile) error {
 	}
 	for _, file := range replayed.segments {
 		if len(file.zeroed) > 0 && l.isSpare(file.name) {
-			if err := l.replaceZeros(file.name); err != nil {
+			if err := l.prepareForFrames(file.name, false); err != nil {
 				return err
 			}
 		}
@@ -114,7 +114,7 @@ func (l *Log) adoptSegments(segments []*scannedFile) (last *scannedFile) {
 		}
 	}
 	for _, file := range unused {
-		if len(file.valid)+len(file.unreadable) == 0 {
+		if len(file.valid)+len(file.torn)+len(file.unreadable) == 0 {
 			l.spares = append(l.spares, file.name)
 		} else {
 			l.obsolete = append(l.obsolete, file.name)
@@ -185,7 +185,7 @@ func (l *Log) repairTail(last *scannedFile, replayed *replayer) error {
 		start, end = tail[0].dataStart, tail[0].getCopyEnd()
 	}
 	file, reader := l.active.file, newDeviceReader(l.id, end-start)
-	onDevice, dropped := map[int]frame{}, slices.Concat(last.valid, last.unreadable)
+	onDevice, dropped := map[int]frame{}, slices.Concat(last.valid, last.torn, last.unreadable)
 	err := reader.readSectors(file.ReadDeviceAt, start, end, func(index int, sector []byte) error {
 		header, kind, err := reader.classifySector(sector, last.name, index)
 		if kind == sectorValid {
@@ -204,7 +204,7 @@ func (l *Log) repairTail(last *scannedFile, replayed *replayer) error {
 	err = writeBlanksAt(file, last.name, dropped)
 	// restoreSectors writes those sectors of a frame or a copy that the device lacks, and whose content is known.
 	restoreSectors := func(f *scannedFrame, start int, content []byte, isKnown []bool) (isWritten bool) {
-		for i, body := range slices.Collect(slices.Chunk(content, sectorBodyLength)) {
+		for i, body := range slices.Collect(slices.Chunk(content, f.format.getBodyLength())) {
 			if err == nil && isKnown[i] && onDevice[start+i] != f.frame {
 				err = l.writer.writeSectors(file, sectorHeader{last.name.number, start + i, replayed.prepared, f.frame}, body, nil)
 				isWritten = true

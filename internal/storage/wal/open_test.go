@@ -13,6 +13,7 @@ type Options struct {
 	Expected   Expectation
 	NewID      uint64
 	AcceptLoss bool
+	UsesStamps bool
 }
 
 // cloneRecords lets visit keep its records.
@@ -34,6 +35,9 @@ func Open(fs vfs.FS, options Options, visit func(Record) error) (*Log, Replay, e
 	}
 	scan.AcceptShortfall()
 	log, err := scan.Open(OpenOptions{MaxSize: options.MaxSize, NewID: options.NewID})
+	if err == nil && options.UsesStamps {
+		log.EnableStamps()
+	}
 	return log, scan.Replay, err
 }
 

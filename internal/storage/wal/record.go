@@ -103,16 +103,16 @@ func growBuffer(buffer []byte, count int) []byte {
 func (b *batch) getLength() int { return len(b.table) + len(b.payloads) }
 
 // countRequiredSectors returns the sector count of the batch's frame and its copy.
-func (b *batch) countRequiredSectors() int {
-	return countSectors(b.getLength()) + countSectors(len(b.table))
+func (b *batch) countRequiredSectors(format sectorFormat) int {
+	return format.countSectors(b.getLength()) + format.countSectors(len(b.table))
 }
 
 // getPrefix returns the longest prefix that is a valid frame of at most recordLimit records and,
 // with its copy, at most sectorLimit sectors.
-func (b *batch) getPrefix(recordLimit, sectorLimit int) batch {
+func (b *batch) getPrefix(recordLimit, sectorLimit int, format sectorFormat) batch {
 	isWithinLimits := func(prefix *batch) bool {
 		return prefix.recordCount <= recordLimit && prefix.getLength() <= maxFrameLength &&
-			prefix.countRequiredSectors() <= sectorLimit
+			prefix.countRequiredSectors(format) <= sectorLimit
 	}
 	if isWithinLimits(b) {
 		return *b

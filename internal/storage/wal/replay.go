@@ -65,6 +65,8 @@ const (
 // prepared LSN at or above the frame's last record. A frame without any valid sector is decided by
 // the last two rows (see replayer.skipLostRecords).
 //
+// A sector of which one block still has its earlier content counts as unwritten.
+//
 //	frame sectors | table, from both copies | valid copy sector | provenPrepared | verdict
 //	all valid     | complete                | any               | any            | intact
 //	one unwritten | any                     | any               | no             | torn
@@ -283,7 +285,7 @@ func (r *replayer) visitRecords(f *scannedFrame, isIntact bool) error {
 		}
 		record := Record{LSN: decoded.lsn, Header: decoded.header, Damaged: decoded.damaged}
 		if payloadStart < payloadEnd {
-			sectors := f.dataValid[payloadStart/sectorBodyLength : countSectors(payloadEnd)]
+			sectors := f.dataValid[payloadStart/f.format.getBodyLength() : f.format.countSectors(payloadEnd)]
 			record.Damaged = !isIntact && slices.Contains(sectors, false)
 			if !record.Damaged {
 				record.Payload = f.content[payloadStart:payloadEnd:payloadEnd]

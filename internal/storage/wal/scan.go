@@ -71,27 +71,27 @@ type scannedFrame struct {
 func (f *scannedFrame) getReadableTableLength() int {
 	for i, valid := range f.copyValid {
 		if !valid && !f.dataValid[i] {
-			return i * sectorBodyLength
+			return i * f.format.getBodyLength()
 		}
 	}
 	return f.tableLength
 }
 
-// hasUnwrittenSector reports whether a sector of the frame still has its earlier content.
+// hasUnwrittenSector reports whether a sector of the frame still has its earlier content, or part of it.
 func (f *scannedFrame) hasUnwrittenSector() bool {
-	return countIndexes(f.file.unwritten, f.dataStart, f.getDataEnd()) > 0
+	return countIndexes(f.file.unwritten, f.dataStart, f.getDataEnd())+countIndexes(f.file.torn, f.dataStart, f.getDataEnd()) > 0
 }
 
 func (f *scannedFrame) addSector(index int, body []byte) {
 	if index < f.copyStart {
 		f.dataValid[index-f.dataStart] = true
-		copy(f.content[(index-f.dataStart)*sectorBodyLength:], body)
+		copy(f.content[(index-f.dataStart)*len(body):], body)
 		return
 	}
 	index -= f.copyStart
 	f.copyValid[index] = true
 	if !f.dataValid[index] {
-		copy(f.content[index*sectorBodyLength:f.tableLength], body)
+		copy(f.content[index*len(body):f.tableLength], body)
 	}
 }
 
@@ -101,9 +101,9 @@ type scannedFile struct {
 	// prepared is the highest prepared LSN that a valid sector records.
 	prepared LSN
 	size     int64
-	// These are sector indexes in ascending order. Foreign sectors are invalid.
-	valid, unwritten, zeroed, invalid, unreadable []int
-	foreignCount                                  int
+	// These are sector indexes in ascending order. Foreign and torn sectors are invalid.
+	valid, unwritten, zeroed, invalid, torn, unreadable []int
+	foreignCount                                        int
 	// lacksLastCopy means that the last retained frame is intact, and that a sector of its copy is unused.
 	lacksLastCopy bool
 	// hasID means that a valid sector has the log's ID.
@@ -157,7 +157,7 @@ func (r *sectorReader) scanFile(fs vfs.FS, name, storedName fileName, buffers *b
 		buffers:         buffers,
 		file:            &scannedFile{logFile: newLogFile(name), size: size},
 		byDescription:   map[frame]*scannedFrame{},
-		unclaimedLength: min(name.sectorCount, sectorCount+countSectors(maxFrameLength)) * sectorBodyLength,
+		unclaimedLength: min(name.sectorCount, sectorCount+formatStamped.countSectors(maxFrameLength)) * sectorBodyLength,
 	}
 	if err := r.readSectors(file.ReadAt, 0, sectorCount, collector.addSector); err != nil {
 		return nil, nil, err
@@ -193,6 +193,9 @@ func (c *frameCollector) addSector(index int, sector []byte) error {
 	case sectorCorrupt:
 		c.file.invalid = append(c.file.invalid, index)
 	}
+	if kind == sectorCorrupt && isTorn(sector, c.file.name, index) {
+		c.file.torn = append(c.file.torn, index)
+	}
 	if kind != sectorValid {
 		return err
 	}
@@ -202,7 +205,7 @@ func (c *frameCollector) addSector(index int, sector []byte) error {
 		c.current = c.findOrAddFrame(header.frame)
 	}
 	if c.current != nil {
-		c.current.addSector(index, sector[sectorHeaderLength:])
+		c.current.addSector(index, header.frame.format.extractBody(sector))
 	}
 	return nil
 }
@@ -216,9 +219,9 @@ func (c *frameCollector) findOrAddFrame(description frame) *scannedFrame {
 	if c.file.buffer == nil {
 		c.file.buffer = c.buffers.takeBuffer(c.unclaimedLength)
 	}
-	start, dataSectorCount := len(c.file.buffer), countSectors(length)
+	start, dataSectorCount := len(c.file.buffer), description.format.countSectors(length)
 	c.file.buffer, c.unclaimedLength = c.file.buffer[:start+length], c.unclaimedLength-length
-	isValid := make([]bool, dataSectorCount+countSectors(description.tableLength))
+	isValid := make([]bool, dataSectorCount+description.format.countSectors(description.tableLength))
 	added := &scannedFrame{
 		frame:     description,
 		file:      c.file,

@@ -12,10 +12,9 @@ import (
 )
 
 const (
-	// formatVersion 1 has no ID. A segment can hold sectors of both versions.
-	formatVersion      = 2
 	sectorHeaderLength = 60
-	sectorBodyLength   = vfs.SectorSize - sectorHeaderLength
+	// sectorBodyLength is that of formatPlain, and the greatest.
+	sectorBodyLength = vfs.SectorSize - sectorHeaderLength
 	// maxFrameLength limits the table and the payloads of one frame.
 	maxFrameLength = 4 << 20
 	// regionGap is the minimum number of unused sectors between the frames and the copies.
@@ -23,9 +22,6 @@ const (
 	// maxOrdinal keeps arithmetic on decoded LSNs from overflowing.
 	maxOrdinal = 1 << 62
 )
-
-// countSectors returns the number of sectors that store length bytes of a frame or a copy.
-func countSectors(length int) int { return (length + sectorBodyLength - 1) / sectorBodyLength }
 
 func convertToBytes(sectorCount int) int64 { return int64(sectorCount) * vfs.SectorSize }
 
@@ -38,13 +34,16 @@ type frame struct {
 	copyStart     int
 	tableLength   int
 	payloadLength int
+	format        sectorFormat
 }
 
 func (f frame) getLast() LSN { return f.first + LSN(f.recordCount) - 1 }
 
-func (f frame) getDataEnd() int { return f.dataStart + countSectors(f.tableLength+f.payloadLength) }
+func (f frame) getDataEnd() int {
+	return f.dataStart + f.format.countSectors(f.tableLength+f.payloadLength)
+}
 
-func (f frame) getCopyEnd() int { return f.copyStart + countSectors(f.tableLength) }
+func (f frame) getCopyEnd() int { return f.copyStart + f.format.countSectors(f.tableLength) }
 
 // gap is the unused range of sectors [start, end) between the frames and the copies of a file.
 type gap struct{ start, end int }
@@ -57,14 +56,15 @@ func (g gap) countUsableSectors() int { return g.end - g.start - regionGap }
 func (g gap) containsSector(index int) bool { return g.start <= index && index < g.end }
 
 // allocateFrame takes the sectors for records from both ends of the gap.
-func (g *gap) allocateFrame(first LSN, records batch) frame {
+func (g *gap) allocateFrame(first LSN, records batch, format sectorFormat) frame {
 	allocated := frame{
 		first:         first,
 		recordCount:   records.recordCount,
 		dataStart:     g.start,
-		copyStart:     g.end - countSectors(len(records.table)),
+		copyStart:     g.end - format.countSectors(len(records.table)),
 		tableLength:   len(records.table),
 		payloadLength: len(records.payloads),
+		format:        format,
 	}
 	*g = allocated.getGapAfter()
 	return allocated
@@ -91,17 +91,21 @@ func (w *sectorWriter) writeSectors(file vfs.File, header sectorHeader, table, p
 
 // encodeSectors returns a buffer that is valid until the next call.
 func (w *sectorWriter) encodeSectors(header sectorHeader, table, payloads []byte) []byte {
-	length := countSectors(len(table)+len(payloads)) * vfs.SectorSize
+	format := header.frame.format
+	length := format.countSectors(len(table)+len(payloads)) * vfs.SectorSize
 	if cap(w.buffer) < length {
 		w.buffer = vfs.NewAlignedBuffer(max(length, 2*cap(w.buffer)))
 	}
 	w.buffer = w.buffer[:length]
 	for sector := range slices.Chunk(w.buffer, vfs.SectorSize) {
-		body := sector[sectorHeaderLength:]
+		body := sector[vfs.SectorSize-format.getBodyLength():]
 		tableLength := copy(body, table)
 		payloadLength := copy(body[tableLength:], payloads)
 		clear(body[tableLength+payloadLength:])
 		table, payloads = table[tableLength:], payloads[payloadLength:]
+		if format == formatStamped {
+			stampBody(sector, header.fileNumber, header.index)
+		}
 		encodeSectorHeader(sector, header, w.id)
 		header.index++
 	}
@@ -111,7 +115,7 @@ func (w *sectorWriter) encodeSectors(header sectorHeader, table, payloads []byte
 // encodeSectorHeader completes a sector whose body is already filled.
 func encodeSectorHeader(sector []byte, header sectorHeader, id uint64) {
 	order := binary.LittleEndian
-	order.PutUint32(sector[8:], formatVersion|uint32(id)<<8)
+	order.PutUint32(sector[8:], uint32(header.frame.format.getVersion())|uint32(id)<<8)
 	order.PutUint32(sector[12:], uint32(header.index))
 	order.PutUint64(sector[16:], header.fileNumber)
 	order.PutUint64(sector[24:], uint64(header.prepared))
@@ -162,9 +166,9 @@ func (r *sectorReader) classifySector(sector []byte, name fileName, index int) (
 		return header, sectorUnwritten, nil
 	case !isOwn || number != name.number:
 		return header, sectorForeign, nil
-	case version == 0 || version > formatVersion:
+	case version == 0 || version > formatStamped.getVersion():
 		return header, sectorCorrupt, fmt.Errorf("%s: sector %d has format version %d, expected at most %d",
-			name.getPath(), index, version, formatVersion)
+			name.getPath(), index, version, formatStamped.getVersion())
 	}
 	r.id = cmp.Or(r.id, id)
 	header = sectorHeader{
@@ -178,6 +182,7 @@ func (r *sectorReader) classifySector(sector []byte, name fileName, index int) (
 			copyStart:     int(order.Uint32(sector[48:])),
 			tableLength:   int(order.Uint32(sector[52:])),
 			payloadLength: int(order.Uint32(sector[56:])),
+			format:        sectorFormat(max(version, plainVersion) - plainVersion),
 		},
 	}
 	if !header.isConsistent(name.sectorCount) {

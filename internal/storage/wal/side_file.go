@@ -14,13 +14,16 @@ const sideFrameLength = 256 << 10
 type sideFile struct {
 	logFile
 	id       uint64
+	format   sectorFormat
 	prepared LSN
 	frames   [][]Record
 }
 
 // planSideFile validates the arguments of Reclaim, divides live into frames and names the file.
 func (l *Log) planSideFile(cut LSN, live []Record) (*sideFile, error) {
-	side := &sideFile{id: l.id}
+	l.mutex.Lock()
+	side := &sideFile{id: l.id, format: l.nextFormat}
+	l.mutex.Unlock()
 	name := fileName{kind: kindSide, sectorCount: regionGap, cut: cut, recordCount: len(live)}
 	start, tableLength, length := 0, 0, 0
 	for i, record := range live {
@@ -34,7 +37,7 @@ func (l *Log) planSideFile(cut LSN, live []Record) (*sideFile, error) {
 		}
 		if length >= sideFrameLength || i == len(live)-1 {
 			side.frames = append(side.frames, live[start:i+1])
-			name.sectorCount += countSectors(length) + countSectors(tableLength)
+			name.sectorCount += side.format.countSectors(length) + side.format.countSectors(tableLength)
 			start, tableLength, length = i+1, 0, 0
 		}
 	}
@@ -63,7 +66,7 @@ func (s *sideFile) writeFrames(file vfs.File) error {
 		for _, record := range records {
 			encoded.addRecord(record)
 		}
-		header := sectorHeader{fileNumber: s.name.number, prepared: s.prepared, frame: s.gap.allocateFrame(next, encoded)}
+		header := sectorHeader{fileNumber: s.name.number, prepared: s.prepared, frame: s.gap.allocateFrame(next, encoded, s.format)}
 		header.index = header.frame.dataStart
 		if err := writer.writeSectors(file, header, encoded.table, encoded.payloads); err != nil {
 			return err

@@ -146,7 +146,7 @@ func (l *Log) createSpareFile(name *fileName) error {
 func (l *Log) satisfiesWaitingCommit(sectorCount int) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.awaitedSectorCount > 0 && sectorCount >= max(l.awaitedSectorCount+l.incoming.countRequiredSectors(), l.maxSectorCount/maxSegmentCount)
+	return l.awaitedSectorCount > 0 && sectorCount >= max(l.awaitedSectorCount+l.incoming.countRequiredSectors(l.format), l.maxSectorCount/maxSegmentCount)
 }
 
 func (l *Log) setAwaitedSectorCount(sectorCount int) {
@@ -167,8 +167,11 @@ func (l *Log) reuseFreeFile(name *fileName, requiredSectorCount int) (isFound bo
 			return false, nil
 		}
 		isIntact, err := l.checkFreeFile(free)
-		if isIntact && free.number <= l.lastInheritedNumber {
-			err = l.replaceZeros(free)
+		l.mutex.Lock()
+		mayLackStamps := free.number <= l.lastUnstampedNumber
+		l.mutex.Unlock()
+		if isIntact && (mayLackStamps || free.number <= l.lastInheritedNumber) {
+			err = l.prepareForFrames(free, mayLackStamps)
 		}
 		if isIntact && err == nil {
 			name.sectorCount = free.sectorCount
@@ -265,7 +268,7 @@ func (l *Log) activateSpare(requiredSectorCount int) error {
 		segment = l.useSpare(requiredSectorCount)
 	}
 	if segment == nil {
-		l.setAwaitedSectorCount(max(requiredSectorCount, l.unwritten.countRequiredSectors()+regionGap))
+		l.setAwaitedSectorCount(max(requiredSectorCount, l.unwritten.countRequiredSectors(l.format)+regionGap))
 		l.allocationMutex.Lock()
 		defer l.allocationMutex.Unlock()
 		defer l.setAwaitedSectorCount(0)

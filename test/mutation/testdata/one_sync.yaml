@@ -40,3 +40,27 @@
   replacement: 'false'
   package: storage/wal
   test: TestTornFrameIsNoDamageInFilesThatWerePreallocatedWithZeros
+- name: torn_sector_is_unwritten
+  file: storage/wal/scan.go
+  text: '+countIndexes(f.file.torn, f.dataStart, f.getDataEnd())'
+  replacement: ''
+  package: storage/wal
+  test: TestFrameThatIsTornWithinASectorIsNoDamage
+- name: torn_sector_is_erased
+  file: storage/wal/open.go
+  text: 'last.valid, last.torn, '
+  replacement: 'last.valid, '
+  package: storage/wal
+  test: TestFrameThatIsTornWithinASectorIsNoDamage
+- name: reused_file_gets_stamps
+  file: storage/wal/space.go
+  text: 'free.number <= l.lastUnstampedNumber'
+  replacement: 'false'
+  package: storage/wal
+  test: TestFrameThatIsTornWithinASectorIsNoDamage
+- name: only_an_earlier_stamp_shows_a_tear
+  file: storage/wal/stamp.go
+  text: ' && stamp == computeStamp(fileNumber, index, blockIndex)'
+  replacement: ''
+  package: storage/wal
+  test: TestDamageWithinASectorIsNoTornWrite
