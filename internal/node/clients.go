@@ -130,6 +130,9 @@ func (h replicaHost) Respond(caller replica.Caller, response wire.Response) {
 	if caller.IsSampled && response.Decree != 0 {
 		h.shareLatency(caller.Partition, h.driver.Now()-caller.ArrivedAt)
 	}
+	if caller.Operation.IsWrite() && response.Decree != 0 {
+		h.writeLatency.addSample(h.driver.Now() - caller.ArrivedAt)
+	}
 	if wire.IsBulk(caller.Operation, caller.Key) {
 		h.finishBulkRequest(caller, &response)
 	}

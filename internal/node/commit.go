@@ -91,6 +91,7 @@ func (n *Node) storeHighWaterMark(lsn wal.LSN) {
 }
 
 func (n *Node) tickCommit() {
+	n.writeLatency.tick()
 	if isSyncAwaited := n.pipeline.Tick(TickInterval); !isSyncAwaited {
 		n.env.LastCommitDuration = max(n.env.LastCommitDuration-TickInterval/replica.SyncDecayDivisor, 0)
 	}

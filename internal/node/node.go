@@ -133,6 +133,7 @@ type Node struct {
 	// entryBytesCopied counts the entries received for assembly and catch-up.
 	entryBytesCopied int64
 	alarms           []string
+	writeLatency     runningMedian
 	// stopDeadline is nonzero once Stop has been called.
 	stopDeadline time.Duration
 	exited       bool

@@ -59,6 +59,7 @@ func (s *nodeServer) collectMetrics(snapshot *metrics.Snapshot) {
 	snapshot.Add(metrics.NodeAlarms, float64(len(summary.Alarms)))
 	snapshot.Add(metrics.LogSyncs, float64(s.counters.syncCount))
 	snapshot.Add(metrics.LogSyncTime, s.counters.syncTime.Seconds())
+	snapshot.Add(metrics.BatchPauseTime, s.poller.GetPauseTime().Seconds())
 	stats := cmp.Or(summary.Archive, &wire.ArchiveStats{})
 	snapshot.Add(metrics.ArchiveLag, time.Duration(stats.Lag).Seconds())
 	snapshot.Add(metrics.ArchiveRequests, float64(stats.RequestCount))

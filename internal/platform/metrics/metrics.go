@@ -37,6 +37,7 @@ var (
 	SlowRequests    = defineMetric("node_slow_requests_total", "Requests that have taken slow_request_threshold or longer.")
 	LogSyncs        = defineMetric("node_log_syncs_total", "Group commits of the log.")
 	LogSyncTime     = defineMetric("node_log_sync_seconds_total", "Time spent in group commits.")
+	BatchPauseTime  = defineMetric("node_batch_pause_seconds_total", "Time for which the event loop has slept to collect batches.")
 	NodeBytesCopied = defineMetric("node_copied_bytes_total", "Bytes received to assemble, catch up or repair replicas.")
 	TableBytes      = defineMetric("node_table_bytes", "Size of the node's tables.")
 	ArchiveLag      = defineMetric("node_archive_lag_seconds", "Time since the archive last held every write that the node had committed.")

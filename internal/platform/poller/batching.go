@@ -17,7 +17,7 @@ const (
 
 // batcher spaces the polls of a busy loop. While the loop sleeps, no packet wakes it, which also saves its senders the wake-up.
 type batcher struct {
-	interval time.Duration
+	interval, pauseTime time.Duration
 	// lastBatchAt is when the last poll got its events.
 	lastBatchAt time.Duration
 	// eventCount counts the events since windowStartedAt, and eventGap is their mean distance in the previous rateWindow.
@@ -27,6 +27,9 @@ type batcher struct {
 
 // SetBatchInterval makes interval the minimum time between two polls, for as long as events are frequent enough to share them.
 func (p *Poller) SetBatchInterval(interval time.Duration) { p.batcher.interval = interval }
+
+// GetPauseTime returns the total time for which the loop has slept to collect batches.
+func (p *Poller) GetPauseTime() time.Duration { return p.batcher.pauseTime }
 
 func (b *batcher) countEvents(eventCount int, now time.Duration) {
 	b.eventCount += eventCount
