@@ -18,6 +18,7 @@ import (
 
 	"github.com/pinecrest-freight/salvor/client"
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 	"github.com/pinecrest-freight/salvor/internal/tools/local"
 	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
@@ -145,6 +146,7 @@ func (c *cluster) findContent(process, subdirectory string, content []byte) (nam
 	require.NoError(c.t, err)
 	for _, path := range paths {
 		data, _ := os.ReadFile(path) // A running process may have removed it.
+		wal.RemoveStamps(data)
 		for start := 0; bytes.Contains(data[start:], content); {
 			start += bytes.Index(data[start:], content)
 			offsets, start = append(offsets, int64(start)), start+len(content)

@@ -16,6 +16,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
 
 // Names in a device's directory, through which the test and the FUSE server communicate.
@@ -92,7 +93,7 @@ func (n *imageNode) Read(_ context.Context, _ fs.FileHandle, buffer []byte, offs
 func (n *imageNode) Write(_ context.Context, _ fs.FileHandle, data []byte, offset int64) (uint32, syscall.Errno) {
 	var fault writeFault
 	encoded, err := os.ReadFile(filepath.Join(n.directory, writeFaultName))
-	if err == nil && json.Unmarshal(encoded, &fault) == nil && bytes.Contains(data, fault.Content) {
+	if err == nil && json.Unmarshal(encoded, &fault) == nil && bytes.Contains(wal.RemoveStamps(bytes.Clone(data)), fault.Content) {
 		if err := os.WriteFile(filepath.Join(n.directory, failedWriteName), nil, 0o600); err != nil {
 			return 0, fs.ToErrno(err)
 		}

@@ -136,7 +136,9 @@ func (d *Detector) addDelays(node model.NodeID, report *wire.HealthReport) {
 			history.slowSync, history.slowSyncExpiry = report.DiskDelay, expiry
 		}
 	}
-	d.nodes[node].delays.loggedBytes += report.LoggedBytes
+	if d.nodes[node].delays.loggedBytes += report.LoggedBytes; report.LoggedBytes > 0 {
+		d.nodes[node].stalls.loadedWindows |= 1
+	}
 	if d.window.roundTrips == nil {
 		d.window.roundTrips = make(map[nodePair]time.Duration)
 	}

@@ -1,6 +1,7 @@
 package detector
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	minStall, maxStall = 1500 * time.Millisecond, 3 * time.Second
 	// minFastPeerCount other nodes must have timed a sync during the stall. Idle nodes do not show whether they share it.
 	minFastPeerCount = 2
+	// The node must have logged entries in minLoadedWindowCount of the last eight windows. An idle one delays too few writes.
+	minLoadedWindowCount = 3
 	// stallFlapCount doubles the first hold-down, which would otherwise end between two stalls.
 	stallFlapCount = 1
 )
@@ -29,6 +32,8 @@ type stallHistory struct {
 	stall time.Duration
 	// peaks holds the longest disk delay of the current window and of each of the two before it, or 0.
 	peaks [3]time.Duration
+	// loadedWindows has a bit for each of the last windows in which the node logged entries. The lowest is the current one.
+	loadedWindows uint8
 }
 
 func (h *stallHistory) addDiskDelay(delay, now time.Duration) {
@@ -40,7 +45,9 @@ func (h *stallHistory) addDiskDelay(delay, now time.Duration) {
 // blameStalledDisks applies the stall rule to the window that ends, and starts the next. Unless mayBlame is set, it only prolongs impairments.
 func (d *Detector) blameStalledDisks(mayBlame bool) {
 	for index, state := range d.nodes {
-		if node, stall := model.NodeID(index), state.stalls.stall; stall > 0 && (mayBlame || d.IsImpaired(node)) && d.isSoleStall(node) {
+		node, stall := model.NodeID(index), state.stalls.stall
+		isLoaded := bits.OnesCount8(state.stalls.loadedWindows) >= minLoadedWindowCount
+		if stall > 0 && (mayBlame && isLoaded || d.IsImpaired(node)) && d.isSoleStall(node) {
 			d.blameNode(node, wire.ImpairmentSlowDisk, stall)
 			state.flapCount = max(state.flapCount, stallFlapCount)
 		}
@@ -48,6 +55,7 @@ func (d *Detector) blameStalledDisks(mayBlame bool) {
 	for _, state := range d.nodes {
 		peaks := &state.stalls.peaks
 		state.stalls.stall, *peaks = 0, [3]time.Duration{0, peaks[0], peaks[1]}
+		state.stalls.loadedWindows <<= 1
 	}
 }
 

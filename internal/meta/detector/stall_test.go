@@ -9,6 +9,16 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
 
+func newLoadedCluster() *testCluster {
+	c := newTestCluster(9)
+	c.logRates = map[model.NodeID]float64{}
+	for node := range c.nodeCount {
+		c.logRates[node] = 1000
+	}
+	c.runFor(minLoadedWindowCount * windowLength)
+	return c
+}
+
 // stallDisks reports a wait for a sync that grows to duration on each of nodes, and returns the nodes whose verdict changed.
 func (c *testCluster) stallDisks(duration time.Duration, nodes ...model.NodeID) (changed []model.NodeID) {
 	for start := c.clock; c.clock < start+duration; {
@@ -25,7 +35,7 @@ func (c *testCluster) stallDisks(duration time.Duration, nodes ...model.NodeID) 
 
 func TestDiskThatStallsNowAndThenIsBlamedOnceAndStaysImpaired(t *testing.T) {
 	for phase := time.Duration(0); phase < windowLength; phase += windowLength / 10 {
-		c := newTestCluster(9)
+		c := newLoadedCluster()
 		c.runFor(phase)
 		require.Equal(t, []model.NodeID{4}, append(c.stallDisks(2*time.Second, 4), c.runFor(windowLength)...))
 		for range 10 {
@@ -51,6 +61,10 @@ func TestStallsThatBlameNobody(t *testing.T) {
 			c.conditions.IsRecovering = true
 			return c.stallDisks(2*time.Second, 4)
 		},
+		"of an idle node": func(c *testCluster) []model.NodeID {
+			delete(c.logRates, 4)
+			return append(c.runFor(8*windowLength), c.stallDisks(2*time.Second, 4)...)
+		},
 		"among idle nodes": func(c *testCluster) []model.NodeID {
 			for node := range c.nodeCount {
 				c.diskDelays[node] = -time.Millisecond // Their reports have no delay.
@@ -65,7 +79,7 @@ func TestStallsThatBlameNobody(t *testing.T) {
 			return c.runFor(model.GetHeartbeatInterval(testLease))
 		},
 	} {
-		c := newTestCluster(9)
+		c := newLoadedCluster()
 		require.Empty(t, append(inject(c), c.runFor(2*windowLength)...), name)
 	}
 }

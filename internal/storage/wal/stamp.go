@@ -2,6 +2,9 @@ package wal
 
 import (
 	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 )
@@ -107,4 +110,15 @@ func countBlocksBefore(limitNumber uint64, sector []byte, index int) (count int)
 func isTorn(sector []byte, name fileName, index int) bool {
 	count := countBlocksBefore(name.number, sector, index)
 	return 0 < count && count < blockCount
+}
+
+// RemoveStamps puts the displaced bytes back in each whole sector of data that has formatStamped, so that a search finds the
+// records' bytes at their offsets. It leaves the content of any other file unchanged, and returns data.
+func RemoveStamps(data []byte) []byte {
+	for sector := range slices.Chunk(data, vfs.SectorSize) {
+		if len(sector) == vfs.SectorSize && sector[8] == formatStamped.getVersion() && binary.LittleEndian.Uint64(sector) == xxh3.Hash(sector[8:]) {
+			formatStamped.extractBody(sector)
+		}
+	}
+	return data
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/node"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
@@ -28,7 +29,7 @@ func (c *testCluster) listSectors(target *sim.Node) []fault.Sector {
 func (c *testCluster) readSector(target *sim.Node, sector fault.Sector, margin int64) []byte {
 	content, err := vfs.ReadFile(target.Disk.FS(), sector.File)
 	require.NoError(c.t, err)
-	return content[max(0, sector.Offset-margin):min(int64(len(content)), sector.Offset+vfs.SectorSize+margin)]
+	return wal.RemoveStamps(content)[max(0, sector.Offset-margin):min(int64(len(content)), sector.Offset+vfs.SectorSize+margin)]
 }
 
 // containsValue reports whether content holds a word of the value of size bytes that write set.
@@ -49,6 +50,7 @@ func (c *testCluster) findLogSectors(target *sim.Node, write *sim.Call, size int
 	for _, name := range names {
 		content, err := vfs.ReadFile(fileSystem, "log/"+name)
 		require.NoError(c.t, err)
+		wal.RemoveStamps(content)
 		// A sector boundary can split only one of the two words.
 		offset := max(bytes.Index(content, value[wordSize:2*wordSize]), bytes.Index(content, value[2*wordSize:3*wordSize]))
 		if offset >= 0 {

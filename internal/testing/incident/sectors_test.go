@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
@@ -32,7 +33,7 @@ func (s *scenario) findLogSectors(node *sim.Node, key string) (selected []fault.
 	var content []byte
 	for _, sector := range s.listSectors(node, "log/") {
 		if sector.File != name {
-			name, content = sector.File, s.readFile(node, sector.File)
+			name, content = sector.File, wal.RemoveStamps(s.readFile(node, sector.File))
 		}
 		if bytes.Contains(content[sector.Offset:][:vfs.SectorSize], []byte(key)) {
 			selected = append(selected, sector)

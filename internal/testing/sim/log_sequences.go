@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 )
 
@@ -65,7 +66,7 @@ func (s *schedule) eraseSectors(sectors []fault.Sector) {
 func (s *schedule) damageValue(node *Node, write *Call, valueSize int) {
 	truth, pattern := &s.machines[node.ID], write.GetWrittenValue(valueSize)[valueSize/2:][:16]
 	for _, sector := range readLogSectors(node) {
-		if !truth.hasDamagedLog && bytes.Contains([]byte(sector.content), pattern) {
+		if !truth.hasDamagedLog && bytes.Contains(wal.RemoveStamps([]byte(sector.content)), pattern) {
 			s.countFault("bad sector in the last write", node.Address())
 			truth.hasDamagedLog = true
 			_ = fault.DamageSector(node.Disk.FS(), sector.Sector, fault.ModeFlip, s.random.Uint64()) // Access may be denied.
