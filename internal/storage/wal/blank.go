@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -14,7 +15,7 @@ import (
 // each has checksummed content before its write, either a blank or a sector of the file's earlier use. A torn write leaves
 // that content, and damage does not (journal/one-sync-commit.md).
 
-// encodeBlank completes a sector whose other bytes are zeros. Its file number is 0, which every release takes for an earlier use.
+// encodeBlank completes a sector whose other bytes are zeros, or replaces another blank. Its file number is 0, which every release takes for an earlier use.
 func encodeBlank(sector []byte, name fileName, index int) {
 	order := binary.LittleEndian
 	order.PutUint32(sector[8:], plainVersion)
@@ -29,9 +30,14 @@ func isLaterBlank(sector []byte, name fileName) bool {
 	return binary.LittleEndian.Uint64(sector[16:]) == 0 && binary.LittleEndian.Uint64(sector[24:]) > name.number
 }
 
+// blankBufferPool holds buffers of zeros and blanks. A new one for each write would cost a page fault for each sector of a growing log.
+var blankBufferPool = sync.Pool{New: func() any { return new(vfs.NewAlignedBuffer(backgroundWriteSize)) }}
+
 // writeBlanks overwrites the sectors [start, end) of the file name.
 func writeBlanks(file vfs.File, name fileName, start, end int) error {
-	buffer := vfs.NewAlignedBuffer(int(min(convertToBytes(end-start), backgroundWriteSize)))
+	pooled := blankBufferPool.Get().(*[]byte)
+	defer blankBufferPool.Put(pooled)
+	buffer := *pooled
 	for index := start; index < end; {
 		chunk, offset := buffer[:min(convertToBytes(end-index), int64(len(buffer)))], convertToBytes(index)
 		for sector := range slices.Chunk(chunk, vfs.SectorSize) {

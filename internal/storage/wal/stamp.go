@@ -35,10 +35,10 @@ const plainVersion = 2
 func (f sectorFormat) getVersion() uint8 { return plainVersion + uint8(f) }
 
 func (f sectorFormat) getBodyLength() int {
-	if f == formatStamped {
-		return sectorBodyLength - blockCount*stampLength
+	if f == formatPlain {
+		return sectorBodyLength
 	}
-	return sectorBodyLength
+	return sectorBodyLength - blockCount*stampLength
 }
 
 // countSectors returns the number of sectors that store length bytes of a frame or a copy.
