@@ -39,6 +39,7 @@ The files that this index omits record bugs. Those named `row-NNN-*` carry the n
 - [approvals-and-retirement](approvals-and-retirement.md): an approved block is a recorded deletion; a former copy is deleted after a verification.
 - [summary-of-deletions](summary-of-deletions.md): the metadata keeps the deletions that a record drops.
 - [salvage](salvage.md), [one-salvage](one-salvage.md): the keys of a lost block come from an older copy, with the messages of an assembly.
+- [masks-and-late-copies](masks-and-late-copies.md): a deletion only masks, so it proves nothing; a late copy's keys are replayed from quarantine.
 - [discarded-data](discarded-data.md): a replica discards only redundant, void or approved data.
 - [quarantine-replay](quarantine-replay.md): how a replay knows that a key has not changed.
 - [replay-invariant](replay-invariant.md): only evidence settles a lost write.

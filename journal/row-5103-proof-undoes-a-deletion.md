@@ -31,3 +31,5 @@ which cannot repeat without end (`TestRepairDuringTheCommitsOfPagesEndsTheDeleti
 save its keys. It now lists only blocks that no deletion has (`TestDiagnosisCallsNoDeletedBlockRepairable`).
 
 **Cost.** An approved block stays `DAMAGED` until a quorum runs. A delayed deletion costs one handoff, and with a `file://` archive a second approval, like any failover. A change request has one more field.
+
+**Closed** by [masks and late copies](masks-and-late-copies.md).

@@ -18,3 +18,5 @@ refuses an approval under a primary that finds less.
 **Limit.** Until the first comparison, up to 30 s after that node's start or an election, a loss report trusts one node's answer.
 
 **Test of the limit.** `TestApprovalBeforeTheFirstComparisonOfTheEndpoints` is an expected failure.
+
+**Closed** by [masks and late copies](masks-and-late-copies.md).

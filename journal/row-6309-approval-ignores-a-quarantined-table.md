@@ -19,3 +19,5 @@ A node could report these tables by itself, but its copy would then be listed, r
 **Limit.** The nodes are listed only while the partition has three members. With fewer, the report names them, and advises an export.
 
 **Open.** An independent test of this fix started the former copies after the diagnosis. Its token stayed valid, and the approval deleted 24 keys that they held. No fix was tried.
+
+**Closed** by [masks and late copies](masks-and-late-copies.md).

@@ -82,7 +82,30 @@ type QuarantinePage struct {
 	Omitted []KeyRange `json:"omitted,omitempty"`
 	// IsPending is set instead of a result while the node still reads the page.
 	IsPending bool `json:"pending,omitempty"`
+	// HasMasks answers a cursor of masks, unless the cluster version has none. Mask is then set for each page with Writes, and not for the last.
+	HasMasks bool  `json:"has_masks,omitempty"`
+	Mask     *Mask `json:"mask,omitempty"`
 }
+
+// Mask describes the approved blocks of one table, which the deletion Sequence has removed from the checkpoint at the decree Through.
+type Mask struct {
+	Sequence uint64       `json:"sequence"`
+	Index    int          `json:"index"`
+	Through  model.Decree `json:"through"`
+	// IsReached is set if the item is proven to have the last write of those blocks.
+	IsReached bool `json:"reached"`
+}
+
+// Masking is set for a record whose key a Mask has made absent. The values are ordered.
+type Masking string
+
+// Values of Masking.
+const (
+	// MaskingProven: the record is the newest one of its key.
+	MaskingProven Masking = "proven"
+	// MaskingUnproven: the record may be stale.
+	MaskingUnproven Masking = "unproven"
+)
 
 // MergeKeyRanges appends those of added that known lacks. A block that one page omits may be repaired before the next.
 func MergeKeyRanges(known, added []KeyRange) []KeyRange {

@@ -52,6 +52,8 @@ type QuarantinedWrite struct {
 	IsImporting bool `json:"importing,omitempty"`
 	// Name is that of an element, or an idempotency ID.
 	Name Text `json:"name,omitempty"`
+	// Masking is set only in the pages of a Mask.
+	Masking Masking `json:"masking,omitempty"`
 	// Transaction belongs to OperationTransaction. A damaged transaction has only its Results' keys.
 	Transaction *QuarantinedTransaction `json:"transaction,omitempty"`
 }

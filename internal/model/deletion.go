@@ -3,9 +3,13 @@ package model
 import (
 	"bytes"
 	"slices"
+	"time"
 )
 
 //msgp:vartuple Deletion FilterSegment DeletedKeySet PagedKeySets KeySetPage
+
+// DeleteRetention is how long after an approval the tables keep every delete, so that a replay from quarantine can tell a deleted key.
+const DeleteRetention = 14 * 24 * time.Hour
 
 // Deletion makes the keys of approved lost blocks absent. It is part of the record, so it binds every copy, however
 // stale, until the copy's checkpoint includes it.
@@ -33,6 +37,9 @@ type Deletion struct {
 	KeySets []DeletedKeySet
 	// Paged replaces KeySets that are too large for a record.
 	Paged *PagedKeySets
+	// LastWrites has one element for each file of Blocks, and Time is the primary's wall time. Both need MaskVersion.
+	LastWrites []LastWrite
+	Time       int64
 }
 
 // PagedKeySets names the pages whose concatenation encodes a Deletion that has only KeySets.

@@ -148,8 +148,8 @@ func (z *DeletedKeySet) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocks)))
 	for za0001 := range z.Blocks {
@@ -192,6 +192,15 @@ func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Paged.ID)
 		o = msgp.AppendInt(o, z.Paged.PageCount)
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LastWrites)))
+	for za0005 := range z.LastWrites {
+		o, err = z.LastWrites[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LastWrites", za0005)
+			return
+		}
+	}
+	o = msgp.AppendInt64(o, z.Time)
 	return
 }
 
@@ -398,6 +407,35 @@ func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastWrites")
+			return
+		}
+		if cap(z.LastWrites) >= int(zb0008) {
+			z.LastWrites = (z.LastWrites)[:zb0008]
+		} else {
+			z.LastWrites = make([]LastWrite, zb0008)
+		}
+		for za0005 := range z.LastWrites {
+			bts, err = z.LastWrites[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastWrites", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -429,6 +467,11 @@ func (z *Deletion) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.IntSize
 	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.LastWrites {
+		s += z.LastWrites[za0005].Msgsize()
+	}
+	s += msgp.Int64Size
 	return
 }
 

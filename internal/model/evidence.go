@@ -64,16 +64,15 @@ type Evidence struct {
 	IsUnprepared bool
 	// Tables is nil in the answer to a fence.
 	Tables *TableVerification
-	// Awaited lists, in order, the running nodes that keep a server from deleting LostBlocks.
+	// Awaited holds the position of a field that cluster version 5 has sent. It is ignored.
 	Awaited []AwaitedCopy
 	// HasOnlyRestoredWrites is set if the entries since a restore are known to install checkpoints only.
 	HasOnlyRestoredWrites bool
 }
 
-// AwaitedCopy is a node that has not shown that it lacks the keys of a lost block, or a server that has failed to store them.
+// AwaitedCopy is an element of Evidence.Awaited.
 type AwaitedCopy struct {
-	Node NodeID
-	// Cause completes a sentence that starts with the node's name.
+	Node  NodeID
 	Cause string
 }
 

@@ -79,4 +79,6 @@ type Quarantined struct {
 	Entries    []Entry
 	// Damaged lists, in order, the decrees of the replica's entries whose values were lost.
 	Damaged []Decree
+	// Mask is set if no Truncation has removed the data: Entries then holds the archive's records in the ranges of Mask, without ballots.
+	Mask *Mask
 }

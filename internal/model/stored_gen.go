@@ -637,8 +637,8 @@ func (z *LogHeader) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Quarantined) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Truncation.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Truncation")
@@ -655,6 +655,15 @@ func (z *Quarantined) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Damaged)))
 	for za0002 := range z.Damaged {
 		o = msgp.AppendUint64(o, uint64(z.Damaged[za0002]))
+	}
+	if z.Mask == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Mask.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Mask")
+			return
+		}
 	}
 	return
 }
@@ -722,6 +731,25 @@ func (z *Quarantined) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Mask = nil
+		} else {
+			if z.Mask == nil {
+				z.Mask = new(Mask)
+			}
+			bts, err = z.Mask.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mask")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -741,6 +769,11 @@ func (z *Quarantined) Msgsize() (s int) {
 		s += z.Entries[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize + (len(z.Damaged) * (msgp.Uint64Size))
+	if z.Mask == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Mask.Msgsize()
+	}
 	return
 }
 

@@ -26,6 +26,8 @@ const (
 	StampedSectorVersion ClusterVersion = 6
 	// DuplexLinkVersion permits wire.LinkControl.
 	DuplexLinkVersion ClusterVersion = 6
+	// MaskVersion permits Deletion.LastWrites and Time, Quarantined.Mask, wire.Task.Mask and wire.TaskReply.LastWrite.
+	MaskVersion ClusterVersion = 6
 	// ClusterPortVersion permits Definition.ClusterClientPorts and wire.RebuildReport.ClusterClientPort.
 	ClusterPortVersion ClusterVersion = 6
 	// UnchecksummedBlocksVersion permits a frame of table blocks without a checksum, inside TLS. No frame is stored, so the sender

@@ -78,14 +78,9 @@ func (n *Node) readArchiveEvidence(record *model.Record, done func(wire.TaskRepl
 			return
 		}
 		if second, secondErr := other.readEvidence(mustVerify); !lacksRestoredPosition(second.Evidence) {
-			reply, err, preferred = second, nil, other
+			reply, err = second, nil
 		} else if err == nil && reply.Evidence == nil && len(reply.Damaged) == 0 && other.archive != nil {
 			err = secondErr // The unread archive may hold the restored position.
 		}
-	}, func() {
-		if r := n.byPartition[record.Partition]; r != nil && reply.Evidence != nil {
-			r.NoteArchivePosition(preferred.archive, reply.Evidence.Committed.Decree)
-		}
-		done(reply, err)
-	})
+	}, func() { done(reply, err) })
 }

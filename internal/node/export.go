@@ -179,7 +179,7 @@ func (e *Exporter) exportTables(n *Node, manifest *model.Manifest, page ExportPa
 	lost := n.env.Tables.GetLostBlocks(page.Partition, manifest)
 	readable := table.HideLostBlocks(manifest, lost, table.GapDeleted)
 	for start, isDone := []byte(nil), false; !isDone; {
-		entries, next, err := n.store.ExportKeys(page.Partition, readable, start)
+		entries, next, err := n.store.ExportKeys(page.Partition, readable, nil, model.KeyRange{Start: start})
 		if corruption := table.AsCorruption(err); corruption != nil {
 			if block := findLostBlock(n.store, corruption); !slices.ContainsFunc(lost, isSameBlock(block)) {
 				lost = append(lost, block)

@@ -161,7 +161,7 @@ func (n *Node) listAlarms() []string {
 func (n *Node) describeNotice(known *notice) string {
 	found := known.Contradiction
 	if found == nil {
-		return fmt.Sprintf("%s; `salvor quarantine purge` ends this alarm, or delete %s in the data directory and restart the node", known.Alarm, known.path)
+		return fmt.Sprintf("%s; `salvor quarantine replay` puts lost writes back, and `salvor quarantine purge` then ends this alarm, or delete %s in the data directory and restart the node", known.Alarm, known.path)
 	}
 	if found.IsCovered {
 		return fmt.Sprintf("partition %d: the decrees %d to %d of this copy are in quarantine, and have yet to be added to the approved report",

@@ -36,7 +36,7 @@ func (n *Node) exportQuarantine(name string, cursor []byte, done func(wire.TaskR
 func (n *Node) exportTables(truncation *model.Truncation, start []byte, done func(wire.TaskReply, error)) {
 	lost := n.env.Tables.GetLostBlocks(truncation.Partition, truncation.Manifest)
 	readable := table.HideLostBlocks(truncation.Manifest, lost, table.GapDeleted)
-	n.env.Tables.ExportKeys(truncation.Partition, readable, start, func(entries []model.Entry, next []byte, err error) {
+	n.env.Tables.ExportKeys(truncation.Partition, readable, nil, model.KeyRange{Start: start}, func(entries []model.Entry, next []byte, err error) {
 		if errors.Is(err, table.ErrDamaged) && len(n.env.Tables.GetLostBlocks(truncation.Partition, truncation.Manifest)) > len(lost) {
 			n.exportTables(truncation, start, done)
 			return

@@ -81,7 +81,11 @@ func (n *Node) startTask(request *wire.Task) *task {
 	case wire.TaskListQuarantine:
 		n.listQuarantine(request.Name, sendResult)
 	case wire.TaskExportQuarantine:
-		n.exportQuarantine(request.Name, request.Cursor, sendResult)
+		if request.Mask != nil {
+			n.exportMaskedRecords(request, sendResult)
+		} else {
+			n.exportQuarantine(request.Name, request.Cursor, sendResult)
+		}
 	case wire.TaskPurgeQuarantine:
 		n.purgeQuarantine(request.Names, sendResult)
 	default:

@@ -48,11 +48,8 @@ type ChangeRequest struct {
 	LimitRevision uint64
 	// Page is the first page of Deletion.Paged that the record does not count, or nil.
 	Page *model.KeySetPage
-	// IsExpired is set for a ChangeDeletion that has waited since its last attempt, so that a copy with the blocks may have returned.
-	// A leader that first receives it so issues a new ballot, whose primary repeats that attempt.
-	IsExpired bool
-	// HasRepairedBlock is set for a ChangeDeletion of a block that the primary no longer lacks. It expires the request at any step.
-	HasRepairedBlock bool
+	// IsExpired and HasRepairedBlock hold the positions of fields that cluster version 5 has sent. They are ignored.
+	IsExpired, HasRepairedBlock bool
 }
 
 // IsLaterDeletionStep reports whether r follows earlier. Both are requests of one primary with ChangeDeletion.
@@ -60,5 +57,5 @@ func (r *ChangeRequest) IsLaterDeletionStep(earlier *ChangeRequest) bool {
 	if r.Deletion.Sequence != earlier.Deletion.Sequence {
 		return r.Deletion.Sequence > earlier.Deletion.Sequence
 	}
-	return r.HasRepairedBlock && !earlier.HasRepairedBlock || earlier.Page != nil && (r.Page == nil || r.Page.Index > earlier.Page.Index)
+	return earlier.Page != nil && (r.Page == nil || r.Page.Index > earlier.Page.Index)
 }

@@ -48,6 +48,8 @@ const (
 const (
 	CursorTables  = 't'
 	CursorEntries = 'e'
+	// CursorMasks starts the item's records in the ranges of the partition's deletions. Only the metadata leader reads it.
+	CursorMasks = 'm'
 )
 
 // DumpWithLineage is the Name of a TaskDumpRecords. A node ignores that of an earlier program, whose rebuild would rely on
@@ -64,6 +66,8 @@ type Task struct {
 	Record *model.Record
 	// Epoch, if nonzero, is the service epoch that the node syncs before it answers a TaskDumpRecords. It keeps a higher one.
 	Epoch model.ServiceEpoch
+	// Mask limits a TaskExportQuarantine to the item's state in its ranges.
+	Mask *model.Mask
 }
 
 // ScrubCounts is the progress of a scrub.
@@ -170,4 +174,6 @@ type TaskReply struct {
 	Lineage *model.Lineage
 	// ArchivedLineages answers TaskReadArchivedLineages. Each ends with the first entry of its last leadership.
 	ArchivedLineages []model.Lineage
+	// LastWrite answers a Task with a Mask. It bounds the masked records, and is 0 unless the item is proven to have all their writes.
+	LastWrite model.Decree
 }

@@ -712,8 +712,8 @@ func (z *ScrubCounts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Task) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendString(o, z.Name)
@@ -735,6 +735,15 @@ func (z *Task) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
 		return
+	}
+	if z.Mask == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Mask.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Mask")
+			return
+		}
 	}
 	return
 }
@@ -832,6 +841,25 @@ func (z *Task) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Mask = nil
+		} else {
+			if z.Mask == nil {
+				z.Mask = new(model.Mask)
+			}
+			bts, err = z.Mask.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mask")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -856,6 +884,11 @@ func (z *Task) Msgsize() (s int) {
 		s += z.Record.Msgsize()
 	}
 	s += z.Epoch.Msgsize()
+	if z.Mask == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Mask.Msgsize()
+	}
 	return
 }
 
@@ -890,8 +923,8 @@ func (z TaskKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TaskReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendBool(o, z.Done)
 	o = msgp.AppendString(o, z.Error)
@@ -998,6 +1031,11 @@ func (z *TaskReply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ArchivedLineages", za0006)
 			return
 		}
+	}
+	o, err = z.LastWrite.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastWrite")
+		return
 	}
 	return
 }
@@ -1303,6 +1341,14 @@ func (z *TaskReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.LastWrite.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastWrite")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = model.SkipZeroField(bts)
 			if err != nil {
@@ -1363,5 +1409,6 @@ func (z *TaskReply) Msgsize() (s int) {
 	for za0006 := range z.ArchivedLineages {
 		s += z.ArchivedLineages[za0006].Msgsize()
 	}
+	s += z.LastWrite.Msgsize()
 	return
 }

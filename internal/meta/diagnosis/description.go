@@ -123,21 +123,8 @@ func (s *Surveyor) describeRunningNodes(found *Evaluation, diagnosis *api.Partit
 		if cause != "" {
 			diagnosis.Reason += "; " + name + " " + cause
 		}
-		if awaited := findAwaitedCopy(&found.Decision, node); awaited != nil {
-			diagnosis.Reason += "; " + name + " " + awaited.Cause + ", so no approval deletes a block until that ends or " + name + " is stopped"
-		}
 		if cause == causeReplacedDisk {
 			diagnosis.ReplacedDisks = append(diagnosis.ReplacedDisks, name)
 		}
 	}
-}
-
-// findAwaitedCopy returns why the server of decision awaits node, or nil.
-func findAwaitedCopy(decision *recovery.Decision, node model.NodeID) *model.AwaitedCopy {
-	for _, survivor := range decision.Survivors {
-		if index := slices.IndexFunc(survivor.Awaited, func(awaited model.AwaitedCopy) bool { return awaited.Node == node }); index >= 0 {
-			return &survivor.Awaited[index]
-		}
-	}
-	return nil
 }

@@ -177,9 +177,6 @@ func (s *Surveyor) EvaluateEvidence(record *model.Record, savedCommitted model.D
 		if decision.Loss != nil && len(decision.Loss.Blocks) > 0 && len(s.State.GetNode(server.Node).FormerDisks) > 0 {
 			decision.WaitingFor = append(decision.WaitingFor, server.Node)
 		}
-		for _, awaited := range evidence[index].Awaited {
-			decision.WaitingFor = append(decision.WaitingFor, awaited.Node)
-		}
 		slices.Sort(decision.WaitingFor)
 		decision.WaitingFor = slices.Compact(decision.WaitingFor)
 	}

@@ -19,7 +19,6 @@ type NodeLists struct {
 }
 
 // GetNodeLists returns the current lists. Their ID changes with their content, and differs from those of other leaderships.
-// A primary deletes no approved block before each other copy has answered, or is in DownNodes.
 func (t *Tracker) GetNodeLists() *NodeLists {
 	if t.Now() < t.nodeListsExpiry && t.Now() < t.fullNodes.expiresAt {
 		return t.nodeLists

@@ -22,8 +22,7 @@ const maxReportedKeySize = 256 << 10
 // deletionRetryInterval is the period at which a deletion that the nodes could not confirm is planned again.
 const deletionRetryInterval = 500 * time.Millisecond
 
-// planDeletion stores the deletion of approved blocks that the primary asks for, and reports whether it has taken a step. A primary
-// cannot withdraw its request, which an earlier leader may have proposed, so only a new ballot ends one that has expired.
+// planDeletion stores the deletion of approved blocks that the primary asks for, and reports whether it has taken a step.
 func (p *Planner) planDeletion(record *model.Record, primary *model.Copy) bool {
 	request := p.FindRequest(wire.ChangeDeletion, primary)
 	if request == nil || request.Deletion.Sequence != record.GetNextDeletionSequence() ||
@@ -31,13 +30,8 @@ func (p *Planner) planDeletion(record *model.Record, primary *model.Copy) bool {
 		return false
 	}
 	if !p.MayRecordDeletion() {
-		request.IsExpired = !request.Deletion.IsRetroactive
 		p.setDeadline(p.Now + deletionRetryInterval)
 		return false
-	}
-	if request.IsExpired {
-		p.planHandoff(record, "the deletion of approved blocks was delayed, so a new primary asks the copies again")
-		return true
 	}
 	if paged := request.Deletion.Paged; paged != nil && record.CountStagedPages(paged.ID) < paged.PageCount {
 		return p.planKeySetPage(record, request.Page)

@@ -66,7 +66,7 @@ func (l *Loop) planPartition(partition model.PartitionID) {
 	l.scheduler.StartPlanning(record)
 	if state.StartPlanning(record); l.approver.AwaitsApproval(partition) {
 		l.approver.PlanApproval(record)
-	} else if !l.prover.PlanSeal(record) && !l.executor.MaybeRevokeArchiveWaiver(record) && !l.addCopiesOfDeadPartition(record) {
+	} else if !l.prover.PlanSeal(record) && !l.addCopiesOfDeadPartition(record) {
 		actions := l.planner.Plan(l.executor.GetPlannerView(record))
 		switch actions.Step {
 		case planner.StepLearners:

@@ -113,22 +113,6 @@ func (e *Executor) IsEvidenceOverdue(session *liveness.Session) bool {
 	})
 }
 
-// MaybeRevokeArchiveWaiver makes a stored approval await the archive once another node has read what the server has not. It
-// reports whether it has proposed a record.
-func (e *Executor) MaybeRevokeArchiveWaiver(record *model.Record) bool {
-	if len(record.AcceptedBlocks) == 0 || record.AwaitsArchive {
-		return false
-	}
-	server := e.partitions.GetActiveServer(record.Partition)
-	if server == nil || server.Role != model.RolePrimary || !e.archiveReader.LacksAccess(record, server.Node) || len(record.ListApprovalsWithoutDeletion()) == 0 {
-		return false
-	}
-	next := metastate.NewEpoch(record)
-	next.AwaitsArchive = true
-	e.ProposeRecord(next, nil)
-	return true
-}
-
 // ProposeRecord stores next, the successor of the current record.
 func (e *Executor) ProposeRecord(next *model.Record, event *metastate.Event) {
 	e.ExecuteActions(e.GetRecord(next.Partition), &planner.Actions{Change: metastate.Change{Record: next, Event: event}})

@@ -52,10 +52,6 @@ func (e *Executor) HandleChangeRequest(session *liveness.Session, request wire.C
 	if known := state.FindRequest(request.Kind, &model.Copy{Node: request.Node, Since: request.Since}); known == nil {
 		state.Requests = append(state.Requests, planner.Request{ChangeRequest: request, ReceivedAt: e.Now()})
 	} else if request.Kind == wire.ChangeDeletion && request.IsLaterDeletionStep(&known.ChangeRequest) {
-		if request.Deletion.Sequence == known.Deletion.Sequence {
-			request.IsExpired = known.IsExpired // The commits of the pages may take any time, and a new ballot would repeat them.
-		}
-		request.IsExpired = request.IsExpired || request.HasRepairedBlock
 		known.ChangeRequest = request
 	} else {
 		return

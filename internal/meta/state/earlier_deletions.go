@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
@@ -10,6 +11,25 @@ import (
 // FindEarlierDeletion returns the element of EarlierDeletions with sequence, or nil.
 func (p *Partition) FindEarlierDeletion(sequence uint64) *model.Deletion {
 	return findDeletion(p.EarlierDeletions, sequence)
+}
+
+// FindWholeDeletion returns the deletion with sequence, and all of its key sets that p has, or else its summary, or zero.
+func (p *Partition) FindWholeDeletion(sequence uint64) model.Deletion {
+	summary := &model.Deletion{}
+	if deletions := p.Record.Deletions; len(deletions) > 0 && deletions[0].IsSummary() && sequence <= deletions[0].Sequence {
+		summary = &deletions[0]
+	}
+	whole := *cmp.Or(p.FindEarlierDeletion(sequence), findDeletion(p.Record.Deletions, sequence), summary)
+	if whole.Paged != nil {
+		var encoded []byte
+		for index := range whole.Paged.PageCount {
+			encoded = append(encoded, p.FindKeySetPage(whole.Paged.ID, index)...)
+		}
+		if decoded := (model.Deletion{}); model.Decode(encoded, &decoded) == nil {
+			whole.KeySets = decoded.KeySets
+		}
+	}
+	return whole
 }
 
 // keepEarlierDeletions adds to EarlierDeletions the deletions of the record that its successor next has reduced.

@@ -90,8 +90,17 @@ func (p *Poller) ExportQuarantine(nodeName, name string, cursor []byte, done fun
 
 // PollQuarantinePage is ExportQuarantine. With a TaskID, it answers IsPending while the node is live and still reads.
 func (p *Poller) PollQuarantinePage(request *api.Request, done func(api.QuarantinePage, error)) {
+	if len(request.Cursor) > 0 && request.Cursor[0] == wire.CursorMasks {
+		p.pollMaskedPage(request, done)
+		return
+	}
 	task := p.newPolledTask(request, wire.TaskExportQuarantine)
 	task.Name, task.Cursor = request.Name, request.Cursor
+	p.pollPage(request, task, done, func(*api.QuarantinePage, *wire.TaskReply) {})
+}
+
+// pollPage runs task, and has completePage amend the page that describes its reply.
+func (p *Poller) pollPage(request *api.Request, task *wire.Task, done func(api.QuarantinePage, error), completePage func(*api.QuarantinePage, *wire.TaskReply)) {
 	p.runNodeTask(request.Node, task, func(reply *wire.TaskReply, err error) {
 		if request.TaskID != 0 && errors.Is(err, errNoAnswer) && p.nodes.FindSession(request.Node).IsLive() {
 			done(api.QuarantinePage{IsPending: true}, nil)
@@ -105,6 +114,7 @@ func (p *Poller) PollQuarantinePage(request *api.Request, done func(api.Quaranti
 		for _, keys := range reply.Omitted {
 			page.Omitted = append(page.Omitted, api.KeyRange{Start: keys.Start, End: keys.End})
 		}
+		completePage(&page, reply)
 		done(page, err)
 	})
 }

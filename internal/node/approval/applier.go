@@ -1,4 +1,7 @@
 // Package approval turns the approved loss of table blocks into a deletion, or ends an approval that is no longer needed.
+//
+// A deletion only masks the records of its blocks: each copy that still has them moves them to quarantine, from which a replay
+// restores them. So the last attempt before a deletion spares the operator that replay, and proves nothing.
 package approval
 
 import (
@@ -44,17 +47,11 @@ type Applier struct {
 	phase approvalPhase
 	// check is set in phaseRepaired.
 	check *archiveCheck
-	// inherited lists the blocks that were approved before the role began.
-	inherited []model.LostBlock
 	// request is set in phaseRequested, and pages holds those of request.Paged.
 	request *model.Deletion
 	pages   []model.KeySetPage
-	// requestedAt is when request was made, unless that is retroactive.
-	requestedAt time.Duration
 	// suppliedAt is when the primary last had no pending install, or a source for its tables. It is 0 before the first tick.
 	suppliedAt time.Duration
-	// retryAt is the earliest start of the next last attempt.
-	retryAt time.Duration
 }
 
 // NewApplier returns the applier of the replica of approvals, which has just become the primary.
@@ -62,7 +59,6 @@ func NewApplier(approvals *Tracker, checkpoints *checkpoint.Scheduler, salvager 
 	return Applier{
 		env: approvals.env, partition: approvals.partition, replica: approvals.replica, installer: approvals.installer, deletions: approvals.deletions,
 		approvals: approvals, checkpoints: checkpoints, salvager: salvager,
-		inherited: slices.Clone(approvals.replica.GetRecord().AcceptedBlocks),
 	}
 }
 
@@ -71,20 +67,6 @@ func (a *Applier) IsDeleting() bool { return a.phase >= phaseReadingFilters }
 
 // GetRequestedDeletion returns the deletion that the record lacks, or nil.
 func (a *Applier) GetRequestedDeletion() *model.Deletion { return a.request }
-
-// IsRequestExpired reports whether the requested deletion is older than a lease.
-func (a *Applier) IsRequestExpired() bool {
-	return !a.request.IsRetroactive && a.env.Now() >= a.requestedAt+a.env.Identity.Definition.Settings.Lease
-}
-
-// HasRepairedRequestedBlock reports whether the requested deletion has expired, and has a block that is no longer lost.
-func (a *Applier) HasRepairedRequestedBlock() bool {
-	if !a.IsRequestExpired() {
-		return false
-	}
-	current := a.listApprovedBlocks()
-	return slices.ContainsFunc(a.request.Blocks, func(block model.LostBlock) bool { return !block.IsIn(current) })
-}
 
 // FindUnstagedPage returns the first page of the requested deletion that the record does not count, or nil.
 func (a *Applier) FindUnstagedPage() *model.KeySetPage {
@@ -135,8 +117,6 @@ func (a *Applier) advancePhase() bool {
 		if !a.installer.HasPending() || a.suppliedAt != 0 && a.env.Now() >= a.suppliedAt+a.env.IsolationTimeout {
 			a.checkpoints.StartFlush(a.replica.GetManifest())
 		}
-	case a.phase == phaseIdle && a.env.Now() < a.retryAt:
-		return false
 	case a.phase == phaseIdle && a.replica.IsAssignmentUnconfirmed():
 		return false // The leader would postpone the deletion, and the node that completes its quorum may have the blocks.
 	case a.phase == phaseIdle:
@@ -174,7 +154,7 @@ func (a *Applier) requestDeletion(approved []model.LostBlock) {
 			a.env.ReportError(a.partition, fmt.Errorf("read the filters of approved blocks: %w", err))
 			a.checkpoints.StartBackoff()
 		} else if deletion != nil && a.replica.GetManifest() == manifest && !slices.ContainsFunc(deletion.Blocks, isObsolete) {
-			a.phase, a.request, a.pages, a.requestedAt = phaseRequested, deletion, pages, a.env.Now()
+			a.phase, a.request, a.pages = phaseRequested, deletion, pages
 			a.replica.ScheduleChanges()
 		}
 	})

@@ -62,28 +62,13 @@ func (a *Applier) advanceArchiveCheck(approved []model.LostBlock) {
 		a.checkpoints.StartBackoff()
 	case a.replica.IsAssignmentUnconfirmed():
 		a.phase = phaseIdle // The quorum was lost during this attempt, and the node that restores it may have the blocks.
-	case a.postponeDeletion():
 	case (check.hasFailed || !check.isRepairDone) && a.replica.GetRecord().AwaitsArchive && a.env.Identity.Definition.HasArchive(a.replica.GetRecord()):
 		a.phase = phaseIdle
 		a.env.ReportError(a.partition, fmt.Errorf("the approval of %d lost blocks ends without a deletion, because the archive did not answer", len(approved)))
 		a.approvals.endApprovals(approved)
-	case a.hasUncheckedDirectory(approved):
-		a.phase = phaseIdle
-		a.inherited = slices.DeleteFunc(a.inherited, func(block model.LostBlock) bool { return block.IsIn(approved) })
-		a.env.ReportError(a.partition, fmt.Errorf("the approval of %d lost blocks ends without a deletion, because it precedes this primary, "+
-			"which may lack the mount of the archive", len(approved)))
-		a.approvals.endApprovals(approved)
 	default:
 		a.requestDeletion(approved)
 	}
-}
-
-// hasUncheckedDirectory reports whether the primary may have read its own disk instead of the store. The leader compares a
-// server's directory with those of other nodes only before it stores an approval.
-func (a *Applier) hasUncheckedDirectory(approved []model.LostBlock) bool {
-	definition := a.env.Identity.Definition
-	return a.replica.GetRecord().AwaitsArchive && definition.HasArchive(a.replica.GetRecord()) && definition.HasDirectoryStore() &&
-		slices.ContainsFunc(a.inherited, func(block model.LostBlock) bool { return block.IsIn(approved) })
 }
 
 // admitJobsDuringLastAttempt reports whether any job may start in phaseRepairing or phaseRepaired, which last as long as a slow

@@ -39,7 +39,7 @@ const displacedDataText = "this copy may hold keys of a lost table block that ar
 
 // DescribeDisplacedData returns the alarm of an item with Truncation.Replaced.
 func DescribeDisplacedData(partition model.PartitionID) string {
-	return fmt.Sprintf("partition %d: %s", partition, displacedDataText)
+	return fmt.Sprintf("partition %d: %s; after an approval, `salvor quarantine replay` puts them back", partition, displacedDataText)
 }
 
 // maybeQuarantineReplacedData keeps the checkpoint of source and its entries up to the decree through, if target needs them.

@@ -185,10 +185,3 @@ func (r *Replica) flushRestoredEntries() {
 		r.continueAssembly()
 	})
 }
-
-// NoteArchivePosition tells a primary that the node has read decree from source for the leader.
-func (r *Replica) NoteArchivePosition(source *archive.Archive, decree model.Decree) {
-	if r.primary != nil {
-		r.primary.salvager.NoteArchivePosition(source, decree)
-	}
-}

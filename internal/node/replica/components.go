@@ -24,6 +24,7 @@ func (r *Replica) startPrimaryComponents() {
 	p.checkpoints = checkpoint.NewScheduler(shared, owner{r}, &r.installer, &r.deletions, &r.env.mergeTurn)
 	p.salvager = salvage.NewSalvager(shared, owner{r}, &p.checkpoints, &r.deletions, &p.applier)
 	p.applier = approval.NewApplier(&r.approvals, &p.checkpoints, &p.salvager)
+	p.search = approval.NewArchiveSearch(shared, owner{r}, &r.deletions)
 }
 
 // kv.Log and component.View
@@ -144,6 +145,10 @@ func (o owner) RequestSalvageEntries(donor model.NodeID, request wire.EntryReque
 
 func (o owner) ScheduleChanges() { o.env.ScheduleChanges(o.Replica) }
 func (o owner) IsDeleting() bool { return o.primary != nil && o.primary.applier.IsDeleting() }
+
+func (o owner) QuarantineMaskedRecords(id uint64, item *model.Quarantined) {
+	o.env.QuarantineMaskedRecords(id, item)
+}
 
 // GetDeletions returns the deletions that the checkpoint does not include.
 func (r *Replica) GetDeletions() *deletion.Set { return &r.deletions }

@@ -4,8 +4,6 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
-	"github.com/pinecrest-freight/salvor/internal/node/approval"
-	"github.com/pinecrest-freight/salvor/internal/node/salvage"
 )
 
 // maxEvidenceKeys bounds the keys that one replica contributes to a loss report.
@@ -58,13 +56,6 @@ func (r *Replica) GetEvidence(epoch model.Epoch, member model.Member) model.Evid
 		}
 	}
 	evidence.IsUnprepared = r.prepared < min(evidence.GetPrepared().Decree, log.getIntactEnd())
-	if len(evidence.LostBlocks) > 0 && r.grant.Role.IsServer() {
-		var salvager *salvage.Salvager
-		if r.primary != nil {
-			salvager = &r.primary.salvager
-		}
-		evidence.Awaited = approval.ListAwaitedCopies(&r.env.Shared, owner{r}, salvager)
-	}
 	return evidence
 }
 

@@ -27,6 +27,8 @@ type Host interface {
 	IsLogOutOfSpace() bool
 	// Quarantine keeps the data that the truncation record at lsn removed.
 	Quarantine(lsn wal.LSN, data *model.Quarantined)
+	// QuarantineMaskedRecords is as in approval.SearchHost.
+	QuarantineMaskedRecords(id uint64, item *model.Quarantined)
 	// ReadQuarantine calls done with the partition's items, oldest first, without those that are damaged. After any
 	// other error it does not call done, since no answer would be evidence. The caller must not change the items.
 	ReadQuarantine(partition model.PartitionID, done func([]*model.Quarantined))

@@ -3,20 +3,16 @@ package replica
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
 
-// deleteRetention is how long after an approved loss the tables keep each delete, so that a replay of the lost writes can
-// tell a deleted key from one that never existed.
-const deleteRetention = 14 * 24 * time.Hour
-
+// hasRecentApproval reports whether an approval of decrees or a deletion of blocks is younger than model.DeleteRetention.
 func (r *Replica) hasRecentApproval() bool {
-	return slices.ContainsFunc(r.record.Seals, func(seal model.Seal) bool {
-		return seal.Approved && r.env.GetWallTime()-seal.Time < int64(deleteRetention)
-	})
+	isRecent := func(wallTime int64) bool { return r.env.GetWallTime()-wallTime < int64(model.DeleteRetention) }
+	return slices.ContainsFunc(r.record.Seals, func(seal model.Seal) bool { return seal.Approved && isRecent(seal.Time) }) ||
+		slices.ContainsFunc(r.record.Deletions, func(stored model.Deletion) bool { return stored.Time != 0 && isRecent(stored.Time) })
 }
 
 // isApprovedAsLost reports whether the record requires an EntryLost at the decree of entry, which is not one.

@@ -36,6 +36,7 @@ type primaryState struct {
 	checkpoints checkpoint.Scheduler
 	salvager    salvage.Salvager
 	applier     approval.Applier
+	search      approval.ArchiveSearch
 }
 
 func (r *Replica) becomePrimary() {

@@ -219,6 +219,7 @@ func (r *Replica) dropRole() {
 	r.installer.CancelFetches()
 	if r.primary != nil {
 		r.primary.salvager.CancelFetch()
+		r.primary.search.Stop()
 		r.primary.checkpoints.Stop()
 	}
 	r.grant, r.grantBallot, r.isDeleted = model.Copy{}, 0, false
@@ -343,6 +344,7 @@ func (r *Replica) Tick(now time.Duration) {
 	case r.primary != nil:
 		r.primary.applier.Tick(now)
 		r.primary.salvager.Tick(now)
+		r.primary.search.Tick(now)
 		r.primary.checkpoints.Tick(now)
 		r.tickPrimary(now)
 	case r.assembly != nil:
@@ -360,10 +362,7 @@ func (r *Replica) AppendChanges(changes []wire.ChangeRequest) []wire.ChangeReque
 	case r.primary != nil:
 		r.listPrimaryChanges(add)
 		if applier := &r.primary.applier; applier.GetRequestedDeletion() != nil {
-			add(wire.ChangeRequest{
-				Kind: wire.ChangeDeletion, Deletion: applier.GetRequestedDeletion(), Page: applier.FindUnstagedPage(), IsExpired: applier.IsRequestExpired(),
-				HasRepairedBlock: applier.HasRepairedRequestedBlock(),
-			})
+			add(wire.ChangeRequest{Kind: wire.ChangeDeletion, Deletion: applier.GetRequestedDeletion(), Page: applier.FindUnstagedPage()})
 		}
 	case r.assembly != nil && r.assembly.complete && r.grant.Role == model.RoleAssembler:
 		add(wire.ChangeRequest{Kind: wire.ChangeAssembled, Since: r.grant.Since})

@@ -68,7 +68,7 @@ func (r *Replica) listPendingManifests() []*model.Manifest {
 func (r *Replica) listNeededManifests() []*model.Manifest {
 	keep := append(r.listPendingManifests(), r.log.manifest, r.getReplacedManifest())
 	if r.primary != nil {
-		keep = append(keep, r.primary.checkpoints.GetFlushBase(), r.primary.salvager.GetDonatedManifest())
+		keep = append(keep, r.primary.checkpoints.GetFlushBase(), r.primary.salvager.GetDonatedManifest(), r.primary.search.GetInputs())
 	}
 	return keep
 }

@@ -44,32 +44,7 @@ func (s *Salvager) IsReadingRestoreSource() bool {
 func (s *Salvager) noteFailure(attempt salvageAttempt) {
 	if attempt.donor == model.ArchiveNode {
 		s.approvals.NoteArchiveFailure()
-	} else {
-		s.recordFailure(attempt.donor, "has not answered the primary's request for older data with the lost keys")
-	}
-}
-
-// A directory that has lost its mount answers without an error. It shows only in the absence of a position that it had.
-
-// archivePosition is a decree that source has had. source is nil if there is none.
-type archivePosition struct {
-	source *archive.Archive
-	decree model.Decree
-}
-
-// NoteArchivePosition reports that the node has read decree from source for the leader.
-func (s *Salvager) NoteArchivePosition(source *archive.Archive, decree model.Decree) {
-	reported := &s.reportedArchive
-	if s.env.Identity.Definition.HasDirectoryStore() && (source != reported.source || decree > reported.decree) {
-		*reported = archivePosition{source, decree}
-	}
-}
-
-// checkArchiveMount counts the last salvage before a deletion as failed if the listing of its donor lacks the reported position.
-// The position is then forgotten, so that the next approval holds if the store itself has lost it.
-func (s *Salvager) checkArchiveMount(donor *archive.Donor) {
-	if s.approvals.AwaitsLastRound() && s.HasAttempt() && donor.LacksDecree(s.reportedArchive.source, s.reportedArchive.decree) {
-		s.reportedArchive = archivePosition{}
-		s.noteFailure(s.attempts[0])
+	} else if s.env.IsRunning(s.replica.GetRecord(), attempt.donor) {
+		s.hasFailed = true
 	}
 }

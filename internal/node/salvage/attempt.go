@@ -40,9 +40,6 @@ func (s *Salvager) startAttempt() {
 		s.askDonor()
 		return
 	}
-	if len(s.attempts) == 0 {
-		s.dropEarlierFailures()
-	}
 	s.phase, s.attempts, s.roundEnd, s.deadline = phaseIdle, nil, s.env.Now(), s.env.Now()+s.interval
 }
 
@@ -66,9 +63,7 @@ func (s *Salvager) askDonor() {
 			if !isReading() {
 				return
 			}
-			if isAnswered = true; err == nil {
-				s.checkArchiveMount(donor)
-			} else if !archive.IsDamage(err) {
+			if isAnswered = true; err != nil && !archive.IsDamage(err) {
 				s.noteFailure(attempt)
 			}
 			s.AcceptDonation(model.ArchiveNode, reply)
@@ -159,7 +154,8 @@ func (s *Salvager) fetchInputs() {
 		return
 	}
 	if !s.env.Tables.HasSpaceForSalvage(s.partition, request, inputs) {
-		s.failAttempt("lacks the disk space to salvage the lost keys from " + s.env.Identity.Definition.GetCopyName(attempt.donor))
+		s.env.ReportError(s.partition, fmt.Errorf("the disk lacks the space to salvage the lost keys from %s", s.env.Identity.Definition.GetCopyName(attempt.donor)))
+		s.failAttempt()
 		return
 	}
 	s.phase, s.deadline, s.fetchedAt = phaseFetching, s.env.Now()+s.getTimeout(), s.env.Now()
@@ -168,7 +164,7 @@ func (s *Salvager) fetchInputs() {
 		if succeeded {
 			s.repairBeforeSalvage()
 		} else {
-			s.failAttempt("cannot store the older tables of " + s.env.Identity.Definition.GetCopyName(attempt.donor))
+			s.failAttempt()
 		}
 	})
 }
@@ -181,8 +177,8 @@ func (s *Salvager) insertAttempt(next salvageAttempt) {
 }
 
 // failAttempt ends the attempt after a failure of the primary.
-func (s *Salvager) failAttempt(cause string) {
-	s.recordFailure(s.env.Node, cause)
+func (s *Salvager) failAttempt() {
+	s.hasFailed = true
 	s.endAttempt()
 }
 
@@ -216,9 +212,7 @@ func (s *Salvager) WriteTables() {
 		}
 		if s.checkpoints.ReleaseFlush(); err != nil {
 			s.env.ReportError(s.partition, fmt.Errorf("salvage a lost block: %w", err))
-			if !errors.Is(err, table.ErrDamaged) {
-				s.recordFailure(s.env.Node, "cannot write the salvaged keys: "+err.Error())
-			}
+			s.hasFailed = s.hasFailed || !errors.Is(err, table.ErrDamaged)
 		} else if salvaged != request.Target && s.replica.GetManifest() == request.Target && s.maySalvage() {
 			s.recordSalvagedBlocks(salvaged)
 			s.checkpoints.StartFlush(salvaged)

@@ -1,48 +1,11 @@
 package salvage
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 )
-
-// An attempt that ends with an error or a timeout says nothing about its donor's data. The failure stands until a whole round
-// has passed without another, and no block is deleted meanwhile.
-
-// failure is the last failed attempt of one node, in the round numbered round.
-type failure struct {
-	model.AwaitedCopy
-	round int
-}
-
-// recordFailure notes that an attempt has failed because of node, which may be the primary.
-func (s *Salvager) recordFailure(node model.NodeID, cause string) {
-	index, isListed := slices.BinarySearchFunc(s.failures, node, func(listed failure, node model.NodeID) int { return cmp.Compare(listed.Node, node) })
-	if !isListed {
-		s.failures = slices.Insert(s.failures, index, failure{})
-	}
-	s.failures[index] = failure{model.AwaitedCopy{Node: node, Cause: cause}, s.roundCount}
-}
-
-// dropEarlierFailures ends a round in which every attempt has run.
-func (s *Salvager) dropEarlierFailures() {
-	s.failures = slices.DeleteFunc(s.failures, func(listed failure) bool { return listed.round < s.roundCount })
-}
-
-// ListAwaitedCopies returns the running nodes that have failed in the last round, and the donor whose tables are being fetched.
-func (s *Salvager) ListAwaitedCopies() (awaited []model.AwaitedCopy) {
-	for _, listed := range s.failures {
-		if s.env.IsRunning(s.replica.GetRecord(), listed.Node) {
-			awaited = append(awaited, listed.AwaitedCopy)
-		}
-	}
-	if s.phase == phaseFetching && s.attempts[0].donor != model.ArchiveNode {
-		awaited = append(awaited, model.AwaitedCopy{Node: s.attempts[0].donor, Cause: "has older tables that the primary is fetching for a salvage"})
-	}
-	return awaited
-}
 
 // noteLateReply gives donor more time for its next answers, and ends the pause before the next round.
 func (s *Salvager) noteLateReply(donor model.NodeID) {
@@ -53,7 +16,7 @@ func (s *Salvager) noteLateReply(donor model.NodeID) {
 
 // isRetryDue reports whether a failure ends the pause between two rounds.
 func (s *Salvager) isRetryDue(now time.Duration) bool {
-	return (s.hasLateReply || now >= s.roundEnd+maxFailureInterval) && len(s.ListAwaitedCopies()) > 0
+	return s.hasFailed && (s.hasLateReply || now >= s.roundEnd+maxFailureInterval)
 }
 
 // isFetchStalled reports whether the fetch has received nothing for fetchStallTimeout. A donor that cannot read a table still

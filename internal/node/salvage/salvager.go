@@ -87,11 +87,9 @@ type Salvager struct {
 	fetchedAt     time.Duration
 	// requestID is that of the last request to a node.
 	requestID uint64
-	// failures lists, by node, the failures since the start of the last finished round.
-	failures []failure
-	// roundCount counts the calls of StartRound, and roundEnd is when the last round has ended.
-	roundCount int
-	roundEnd   time.Duration
+	// hasFailed is set if the primary or a running node has failed in an attempt of the last round, which has ended at roundEnd.
+	hasFailed bool
+	roundEnd  time.Duration
 	// slowDonors lists the nodes that have answered after a timeout. hasLateReply is set if one has since the start of the round.
 	slowDonors   []model.NodeID
 	hasLateReply bool
@@ -103,8 +101,6 @@ type Salvager struct {
 	// epoch and blockCount are those at the start of the round. A change ends the pause.
 	epoch      model.Epoch
 	blockCount int
-	// reportedArchive is the highest position that the primary has read from a directory for the leader.
-	reportedArchive archivePosition
 }
 
 // NewSalvager returns the salvager of a new primary.
@@ -155,7 +151,7 @@ func (s *Salvager) Tick(now time.Duration) {
 		if count := s.env.Tables.CountLostBlocks(s.partition, s.replica.GetManifest()); count > 0 && (now >= s.deadline || count != s.blockCount || s.replica.GetRecord().Epoch != s.epoch || s.isRetryDue(now)) {
 			s.StartRound()
 		} else if count == 0 {
-			s.deadline, s.interval, s.failures, s.slowDonors = 0, 0, nil, nil
+			s.deadline, s.interval, s.slowDonors = 0, 0, nil
 		}
 	case s.phase == phaseFetching && s.env.Tables.HasSource(s.partition, s.inputs) && !s.isFetchStalled(now):
 		s.deadline = now + s.getTimeout()
@@ -180,7 +176,7 @@ func (s *Salvager) Tick(now time.Duration) {
 func (s *Salvager) StartRound() {
 	s.epoch, s.blockCount = s.replica.GetRecord().Epoch, s.env.Tables.CountLostBlocks(s.partition, s.replica.GetManifest())
 	s.interval = min(max(2*s.interval, minSalvageInterval), maxSalvageInterval)
-	s.roundCount, s.hasLateReply = s.roundCount+1, false
+	s.hasFailed, s.hasLateReply = false, false
 	gaps := s.env.Tables.ListLostRanges(s.partition, s.replica.GetManifest())
 	addAttempts := func(donor model.NodeID, usesSource bool) {
 		for _, gap := range gaps {

@@ -47,7 +47,7 @@ func (r *lossReplay) readEntries(ctx context.Context) ([]*candidate, error) {
 		err := r.visitPages(ctx, item, func(page *api.QuarantinePage) error {
 			for _, write := range page.Writes {
 				loss := r.findLossOfWrite(write.Ballot, write.Decree)
-				if loss == nil {
+				if loss == nil || write.Ballot == 0 { // Such a record is from the archive.
 					continue
 				}
 				receipt := api.Point{Ballot: write.Ballot, Decree: write.Decree}

@@ -209,7 +209,7 @@ func (p *testPartition) loseRequests(runWrites func(), isFlushed bool) *api.Loss
 	item.Node, item.FirstDecree, item.LastDecree, item.EntryCount = "n0", keptDecree+1, p.lastDecree, len(p.entries)-len(kept)
 	if isFlushed && item.EntryCount > 0 {
 		p.flushLog()
-		records, _, err := p.env.Tables.Store.ExportKeys(enginetest.Partition, p.manifest, nil)
+		records, _, err := p.env.Tables.Store.ExportKeys(enginetest.Partition, p.manifest, nil, model.KeyRange{})
 		require.NoError(p.t, err)
 		item.FirstDecree, item.EntryCount, item.CheckpointDecree, item.ErasedBelow = 1, 0, p.lastDecree, p.manifest.ErasedBelow
 		p.pages[item.Name+"e"], p.pages[item.Name+"t"] = &api.QuarantinePage{}, &api.QuarantinePage{Writes: p.describeWrites(records), Cursor: []byte("e")}

@@ -125,12 +125,23 @@ type lossReplay struct {
 	orderedKeys map[string]bool
 	// resends is sorted by decree.
 	resends []resend
+	// hasLostWrite holds the keys for which replayWrites has reported a write, if an approval has lost a block.
+	hasLostWrite map[string]bool
 }
 
 // Run replays the newest lost write of each key, among the entries and checkpoints of all items. That need not be a write
 // of the newest approval: a later approval may lose earlier decrees.
 func Run(ctx context.Context, options *Options) error {
-	r := &lossReplay{Options: options, entriesByKey: make(map[string][]*candidate), orderedKeys: make(map[string]bool)}
+	r := &lossReplay{Options: new(*options), entriesByKey: map[string][]*candidate{}, orderedKeys: map[string]bool{}, hasLostWrite: map[string]bool{}}
+	hasBlocks := r.findLoss(func(loss *api.Loss) bool { return len(loss.KeyRanges) > 0 }) != nil
+	r.Report = func(result Result) error {
+		for _, key := range result.ListKeys() {
+			if hasBlocks && result.Decree != 0 {
+				r.hasLostWrite[string(key)] = true
+			}
+		}
+		return options.Report(result)
+	}
 	if err := r.replayWrites(ctx); err != nil {
 		return err
 	}
@@ -138,6 +149,11 @@ func Run(ctx context.Context, options *Options) error {
 		return missing.HasBlocks || missing.LastDecree != 0 && min(item.FirstDecree, item.LastDecree) <= missing.LastDecree
 	}) {
 		return ErrMissingReport
+	}
+	if r.Report = options.Report; !hasBlocks {
+		return nil
+	} else if hasMasks, err := r.replayMaskedKeys(ctx); err != nil || hasMasks {
+		return err
 	}
 	return r.reportApprovedBlocks()
 }

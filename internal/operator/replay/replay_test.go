@@ -61,6 +61,9 @@ func (f *fixture) addItem(committed model.Decree, entries ...api.QuarantinedWrit
 }
 
 func (f *fixture) GetQuarantinePage(_ context.Context, _, name string, cursor []byte) (*api.QuarantinePage, error) {
+	if cursor[0] == wire.CursorMasks { // The cluster version has no masks.
+		return &api.QuarantinePage{}, nil
+	}
 	return f.pages[name+string(cursor)], nil
 }
 

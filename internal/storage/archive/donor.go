@@ -63,8 +63,6 @@ type Donor struct {
 	// index is kept for as long as it supplies entries. buffered holds those that are read and not yet donated.
 	index    *Index
 	buffered []model.Entry
-	// listedDecree is that of the newest position in the last index.
-	listedDecree model.Decree
 }
 
 // NewDonor returns a donor of the history that record describes. It performs no I/O.
@@ -74,11 +72,6 @@ func (a *Archive) NewDonor(record *model.Record) *Donor { return &Donor{archive:
 func (d *Donor) ProbeStore() error {
 	_, err := d.archive.FindServer(d.record.Partition)
 	return err
-}
-
-// LacksDecree reports whether the donor reads source, and its last listing ended before decree. It performs no I/O.
-func (d *Donor) LacksDecree(source *Archive, decree model.Decree) bool {
-	return d.archive == source && d.listedDecree < decree
 }
 
 // DonationRequest asks for the entries after After, up to Through.
@@ -111,8 +104,6 @@ func (d *Donor) fillBuffer(request DonationRequest) (checkpoint *model.Manifest,
 		if d.index, err = d.archive.ReadIndex(d.record.Partition, d.record); err != nil {
 			return nil, err
 		}
-		head, _ := d.index.GetHead()
-		d.listedDecree = head.Position.Decree
 	}
 	if checkpoint, err = d.readNext(request); checkpoint != nil || len(d.buffered) > 0 || err != nil {
 		return checkpoint, err

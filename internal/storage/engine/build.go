@@ -91,9 +91,16 @@ func (b *build) writeTables() {
 		b.manifest.KeptDeleteSize = request.KeptDeleteSize
 	}
 	b.manifest.Position, b.manifest.Time, b.manifest.Receipts = request.Position, request.Time, request.Receipts
+	isTracked := b.manifest.ErasedBelow != 0
 	b.rewriteFiles(slices.DeleteFunc(slices.Clone(b.request.Base.Files), func(file model.TableFile) bool {
 		return !slices.ContainsFunc(request.Accepted, func(lost model.LostBlock) bool { return lost.File == file.ID })
-	}), b.flushEntries)
+	}), func() {
+		// A gap has only records of Base, so a replay of masked keys can still tell each delete among the entries.
+		if isTracked && b.manifest.ErasedBelow == 0 {
+			b.manifest.ErasedBelow = request.Base.Position.Decree + 1
+		}
+		b.flushEntries()
+	})
 }
 
 // maxGapKeySize bounds the keys of the gaps that a Build makes one by one. They must fit in a manifest of 3 MiB.

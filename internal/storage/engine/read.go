@@ -82,11 +82,13 @@ func (e *Engine) Scan(
 }
 
 // ExportKeys is table.Store.ExportKeys. It fails like Lookup.
-func (e *Engine) ExportKeys(partition model.PartitionID, manifest *model.Manifest, start []byte, done func([]model.Entry, []byte, error)) {
+func (e *Engine) ExportKeys(
+	partition model.PartitionID, manifest *model.Manifest, later []model.Entry, keys model.KeyRange, done func([]model.Entry, []byte, error),
+) {
 	var entries []model.Entry
 	var next []byte
 	e.runRead(&e.scanPool, partition, manifest, func() (err error) {
-		entries, next, err = e.Store.ExportKeys(partition, manifest, start)
+		entries, next, err = e.Store.ExportKeys(partition, manifest, later, keys)
 		return err
 	}, func(err error) { done(entries, next, err) })
 }

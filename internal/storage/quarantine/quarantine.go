@@ -121,7 +121,7 @@ func Summarize(name string, data *model.Quarantined) wire.QuarantineItem {
 	item := wire.QuarantineItem{
 		Name: name, Partition: truncation.Partition, Time: truncation.Time, Committed: truncation.Committed, EntryCount: len(data.Entries),
 	}
-	if len(data.Entries) > 0 {
+	if len(data.Entries) > 0 && data.Mask == nil {
 		last := &data.Entries[len(data.Entries)-1]
 		item.FirstDecree, item.LastDecree, item.LastBallot = data.Entries[0].Decree, last.Decree, last.Ballot
 	}

@@ -22,7 +22,7 @@ func TestMergesKeepTheDecreeBoundOfARecordOfFormat1(t *testing.T) {
 		require.True(t, version.IsDecreeBound)
 		require.EqualValues(t, 10, version.Decree)
 	}
-	entries, _, err := store.ExportKeys(testPartition, manifest, nil)
+	entries, _, err := store.ExportKeys(testPartition, manifest, nil, model.KeyRange{})
 	require.NoError(t, err)
 	require.Zero(t, entries[0].Decree, "a bound is not exported as a decree")
 }

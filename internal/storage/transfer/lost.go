@@ -25,10 +25,6 @@ type LostFile struct {
 	// recheckWaiters holds the operations that await the recheckCount running calls of RecheckLostBlocks.
 	recheckCount   int
 	recheckWaiters []func()
-	// repairs has the outcome of the last repair of each block. A block without one has only been fetched.
-	repairs map[int64]*repairOutcome
-	// retryError is the local failure of the last retry of all blocks, or nil.
-	retryError error
 }
 
 type lostBlock struct {
@@ -182,7 +178,7 @@ func (m *Manager) getLostFile(partition model.PartitionID, file model.TableFile,
 	key := table.GetKey(partition, &file)
 	f := m.lostFiles[key]
 	if f == nil {
-		f = &LostFile{key: key, file: file, layout: layout, blocks: map[int64]lostBlock{}, repairs: map[int64]*repairOutcome{}}
+		f = &LostFile{key: key, file: file, layout: layout, blocks: map[int64]lostBlock{}}
 		m.lostFiles[key] = f
 		m.scheduleRetry(f)
 	}
@@ -201,7 +197,6 @@ func (m *Manager) retryLostFile(f *LostFile, done func()) {
 	unpin := m.PinFiles(f.key.Partition, f.file)
 	m.VerifyAndRepair(&m.MaintenancePool, f.key.Partition, f.file, f.GetSpans(), func(_ Verification, err error) {
 		LogRepairFailure(f.key, err)
-		f.retryError = err
 		done()
 		unpin()
 	})
@@ -262,7 +257,6 @@ func (m *Manager) clearLostBlocks(key table.FileKey, isReadable func(block int64
 	for _, block := range f.getBlocks() {
 		if isReadable(block) {
 			delete(f.blocks, block)
-			delete(f.repairs, block)
 			f.sorted = nil
 			// The blocks below a lost page were never checked, and a partial file may now be whole.
 			needsScrub = needsScrub || f.layout.IsPage(block) || m.Store.GetPresence(key) == wire.FilePartial

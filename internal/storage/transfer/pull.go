@@ -71,8 +71,6 @@ func newBlockSet(missing []int64) map[int64]bool {
 type pullResult struct {
 	// missing lists the blocks that no holder supplied.
 	missing []int64
-	// silent lists the nodes that have not said that they lack one of missing.
-	silent []SilentHolder
 	// incomplete is set if other blocks were not stored either: their page was unavailable, or the pull
 	// was stopped.
 	incomplete, isStopped bool
@@ -207,7 +205,6 @@ func (m *Manager) handleUnavailableSpan(p *pull, span *pendingSpan, now time.Dur
 	if !p.checkSilence(now) {
 		return false
 	}
-	p.recordSilentHolders(span)
 	for block := span.First; block < span.GetEnd(); block++ {
 		p.result.missing = append(p.result.missing, block)
 	}

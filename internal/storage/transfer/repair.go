@@ -144,7 +144,6 @@ func (m *Manager) finishRepair(p *pull, blocks []int64, result pullResult) {
 		})
 	}
 	m.recordMissingBlocks(p.partition, p.file, p.layout, result.missing)
-	m.lostFiles[key].recordRepairResult(blocks, result)
 	for _, block := range blocks {
 		waiters := m.repairWaiters[blockKey{key, block}]
 		delete(m.repairWaiters, blockKey{key, block})

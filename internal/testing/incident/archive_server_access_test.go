@@ -54,7 +54,7 @@ func TestApprovalIsRefusedWhileOnlyThePrimarysStoreHangs(t *testing.T) {
 	})
 }
 
-func TestLateReadOfAnotherNodeRevokesAWaiver(t *testing.T) {
+func TestWaiverDestroysNothingThatTheArchiveHas(t *testing.T) {
 	runScript(t, donorOptions, func(s *scenario) {
 		s.writeArchivedHistory()
 		s.hangStoreReads(s.a, time.Second)
@@ -62,8 +62,11 @@ func TestLateReadOfAnotherNodeRevokesAWaiver(t *testing.T) {
 		loss := s.diagnosePartition(0).Loss
 		require.True(s.t, strings.HasSuffix(loss.Token, api.ArchiveWaiverSuffix))
 		s.approveLoss(0, loss)
-		s.requireEndedApproval()
-		s.verifyApprovedKeysAreKept()
+		s.waitForDeletion(1)
+		s.Store.Filter = nil
+		s.dropReplica(s.a) // Its requests still hang.
+		s.startNodes(s.a)
+		s.requireNoDestroyedKey(s.ListCalls()[initialWriteCount+2 : initialWriteCount+400]) // The first two keys have later writes.
 	})
 }
 
@@ -189,7 +192,7 @@ func TestOutdatedDirectoryDoesNotHideAnUnreadableArchive(t *testing.T) {
 	})
 }
 
-func TestPrimaryWithoutTheMountEndsAnInheritedApproval(t *testing.T) {
+func TestPrimaryWithoutTheMountDestroysNothingByAnInheritedApproval(t *testing.T) {
 	runScript(t, directoryStoreOptions, func(s *scenario) {
 		s.writeArchivedHistory()
 		loss, isApproved := s.reportBlockWithoutWarning(), false
@@ -202,17 +205,16 @@ func TestPrimaryWithoutTheMountEndsAnInheritedApproval(t *testing.T) {
 		s.Store.Filter = nil
 		s.unmountStore(s.Nodes...)
 		s.startNodes(s.Nodes...)
-		s.requireEndedApproval()
+		s.waitUntilHealthy()
+		s.waitForDeletion(1)
 		s.killNodes(s.Nodes...)
 		s.unmountStore()
 		s.startNodes(s.Nodes...)
-		s.waitUntilHealthy()
-		s.runTask(wire.TaskScrub)
-		s.verifyApprovedKeysAreKept()
+		s.requireNoDestroyedKey(s.ListCalls()[initialWriteCount+2 : initialWriteCount+400]) // The first two keys have later writes.
 	})
 }
 
-func TestSecondApprovalDeletesABlockAfterAnInheritedOne(t *testing.T) {
+func TestInheritedApprovalDeletesItsBlock(t *testing.T) {
 	runScript(t, directoryStoreOptions, func(s *scenario) {
 		s.loseBlockInDirectoryToo()
 		s.setStoreFate(sim.StoreIsSlow, time.Hour, func(sim.StoreRequest) bool { return len(s.GetRecord(0).AcceptedBlocks) > 0 })
@@ -220,8 +222,6 @@ func TestSecondApprovalDeletesABlockAfterAnInheritedOne(t *testing.T) {
 		s.killNodes(s.Nodes...)
 		s.Store.Filter = nil
 		s.startNodes(s.Nodes...)
-		s.requireEndedApproval()
-		s.approveLoss(0, s.diagnosePartition(0).Loss)
 		s.waitUntil("the block is deleted", func() bool { return len(s.GetRecord(0).Deletions) > 0 })
 	})
 }

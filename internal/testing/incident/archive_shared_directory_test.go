@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinecrest-freight/salvor/internal/storage/archive"
-	"github.com/pinecrest-freight/salvor/internal/testing/knownbug"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -97,21 +96,5 @@ func TestClusterOfOneRackStartsAnArchiveInADirectory(t *testing.T) {
 		write := s.writeKey()
 		require.NoError(s.t, s.SyncArchive())
 		require.True(s.t, s.isRestorable(write))
-	})
-}
-
-func TestApprovalBeforeTheFirstComparisonOfTheEndpoints(t *testing.T) {
-	runScript(t, sim.Options{Configure: configureDonor}, func(s *scenario) {
-		s.writeArchivedHistory()
-		s.waitForIdleDisks()
-		s.damageBlock(s.getManifest().Files[0], 0)
-		s.unmountStore(s.a)
-		s.restartWithPrimary(s.a)
-		s.ElectLeader()
-		s.waitUntilHealthy()
-		require.Positive(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
-		s.Run(observationPeriod)
-		_, err := s.Approve(0, s.diagnosePartition(0).Loss.Token)
-		knownbug.ExpectSymptom(s.t, 6201, err == nil, "the approval is accepted, although the archive has the keys")
 	})
 }

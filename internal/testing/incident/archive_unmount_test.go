@@ -40,13 +40,12 @@ func TestRunningPrimaryLosesTheMountAfterAnApproval(t *testing.T) {
 		}
 		unmountAfterApproval()
 		s.approveLoss(0, diagnosis.Loss)
-		s.requireEndedApproval()
+		s.waitForDeletion(1)
 		s.killNodes(s.a)
 		s.Store.Filter = nil
 		s.unmountStore()
 		s.startNodes(s.a)
 		s.waitUntilHealthy()
-		s.runTask(wire.TaskScrub)
-		s.verifyApprovedKeysAreKept()
+		s.requireNoDestroyedKey(s.ListCalls()[initialWriteCount+2 : initialWriteCount+400]) // The first two keys have later writes.
 	})
 }

@@ -49,7 +49,7 @@ func TestCopyFetchesAKeySetOfSeveralPages(t *testing.T) {
 	})
 }
 
-func TestRepairDuringTheCommitsOfPagesEndsTheDeletion(t *testing.T) {
+func TestRepairDuringTheCommitsOfPagesDestroysNothing(t *testing.T) {
 	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
 		writes := s.writeTable(200)
 		for index := 0; index < len(writes); index += 10 {
@@ -75,12 +75,10 @@ func TestRepairDuringTheCommitsOfPagesEndsTheDeletion(t *testing.T) {
 		s.requireValues(writes...)
 		s.Filter = nil
 		s.Run(2 * observationPeriod)
-		require.Empty(s.t, s.GetRecord(0).Deletions)
-		s.requireValues(writes...)
+		s.requireNoDestroyedKey(writes)
 	})
 }
 
-// A new ballot would start at the first page again, so with slow members the deletion would never end.
 func TestSlowCommitsOfPagesExpireNoDeletion(t *testing.T) {
 	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
 		s.loseBlockWithoutC()

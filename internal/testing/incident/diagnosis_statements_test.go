@@ -192,24 +192,28 @@ func TestEmptyRestartNamesAQuarantinedCopy(t *testing.T) {
 	})
 }
 
-// The node a has quarantined its checkpoint, whose oldest table the partition still uses.
+// quarantineSharedTable returns the writes of the partition's oldest table, which the former copy a has in quarantine.
+func (s *scenario) quarantineSharedTable() []*sim.Call {
+	writes := s.writeTable(100)
+	s.dropReplica(s.c)
+	s.writeTable(1)
+	s.cutPower(s.a, s.b)
+	s.startNodes(s.c)
+	s.decommissionNode(s.a)
+	s.decommissionNode(s.b)
+	s.approveLoss(0, s.requireUnproven(s.a, s.b).Loss)
+	s.waitUntilHealthy()
+	s.startNodes(s.a)
+	s.Run(2 * observationPeriod)
+	s.pollUntil(time.Minute, "only the quarantine of a has data", func() bool {
+		return s.GetRecord(0).FindCopy(s.a.ID) == nil && len(s.listQuarantine()) > 0
+	})
+	return writes
+}
+
 func TestQuarantinedTableOfAFormerCopyRepairsALostBlock(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 6, Configure: keepEntriesInLog}, func(s *scenario) {
-		writes := s.writeTable(100)
-		s.dropReplica(s.c)
-		s.writeTable(1)
-		s.cutPower(s.a, s.b)
-		s.startNodes(s.c)
-		s.decommissionNode(s.a)
-		s.decommissionNode(s.b)
-		s.approveLoss(0, s.requireUnproven(s.a, s.b).Loss)
-		s.waitUntilHealthy()
-		s.startNodes(s.a)
-		s.Run(2 * observationPeriod)
-		s.pollUntil(time.Minute, "only the quarantine of a has data", func() bool {
-			return s.GetRecord(0).FindCopy(s.a.ID) == nil && len(s.listQuarantine()) > 0
-		})
-
+		writes := s.quarantineSharedTable()
 		s.loseBlock(0)
 		s.Run(observationPeriod)
 		require.Equal(s.t, getNames(s.a), s.diagnosePartition(0).Quarantined)

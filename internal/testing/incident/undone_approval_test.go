@@ -194,7 +194,7 @@ func (s *scenario) approveWithoutDeletion() (writes []*sim.Call) {
 }
 
 // The primary has asked for the deletion with a quorum, and the leader cannot record it at once.
-func TestDelayedDeletionRepeatsTheLastAttempt(t *testing.T) {
+func TestDelayedDeletionDestroysNothing(t *testing.T) {
 	postpone := func(s *scenario, returning *sim.Node) {
 		s.Run(s.Config.Settings.IsolationTimeout)
 		require.Empty(s.t, s.GetRecord(0).Deletions, "the leader records no deletion without a quorum")
@@ -203,16 +203,6 @@ func TestDelayedDeletionRepeatsTheLastAttempt(t *testing.T) {
 	delays := map[string]func(s *scenario, returning *sim.Node){
 		"postponed": func(s *scenario, returning *sim.Node) {
 			s.Filter = nil
-			postpone(s, returning)
-		},
-		"expired only for the leader": func(s *scenario, returning *sim.Node) {
-			s.Filter = nil
-			interceptMessages(s, s.a.Address(), sim.Meta, sim.Deliver, func(heartbeat *wire.Heartbeat) bool {
-				for index := range heartbeat.Changes {
-					heartbeat.Changes[index].IsExpired = false
-				}
-				return false
-			})
 			postpone(s, returning)
 		},
 		"received by the next leader": func(s *scenario, returning *sim.Node) {
@@ -232,8 +222,7 @@ func TestDelayedDeletionRepeatsTheLastAttempt(t *testing.T) {
 				if isIntact {
 					delay(s, s.c)
 					s.Run(2 * observationPeriod)
-					require.Empty(s.t, s.GetRecord(0).Deletions)
-					s.requireValues(writes...)
+					s.requireNoDestroyedKey(writes)
 				} else {
 					delay(s, others[0])
 					s.waitUntil("the block is deleted", func() bool { return len(s.GetRecord(0).Deletions) > 0 })

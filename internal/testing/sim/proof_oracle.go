@@ -33,7 +33,6 @@ func (s *schedule) isLossExplained(partition model.PartitionID, loss *api.Loss) 
 // checkApprovalIsNeeded requires that the copies that answered the fence of approval do not prove the open record previous.
 func (s *schedule) checkApprovalIsNeeded(previous *model.Record, approval *metastate.Event) {
 	if approval.Loss.Source == recovery.SourceBlock {
-		s.recordBlockApprovals(previous, approval.Loss.Blocks)
 		return
 	}
 	if previous.IsStopped() && !s.GetRecord(previous.Partition).IsStopped() {

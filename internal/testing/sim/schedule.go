@@ -50,8 +50,8 @@ type schedule struct {
 	// hasRestoredLog is set once a log may name tables that its disk has deleted.
 	hasRestoredLog bool
 	// badSectors lists the table sectors that have been damaged on any node.
-	badSectors     []badSector
-	blockApprovals []*blockApproval
+	badSectors []badSector
+	lateCopies []lateCopy
 	// parcels is empty unless the workload has transactions.
 	parcels []*parcel
 }
@@ -66,7 +66,7 @@ func (s *schedule) run(checkEnd func() error) ScheduleResult {
 	return s.runWithFaults(func() {
 		s.After(0, s.sendBurst)
 		s.startMonitor(s.handleTransition, s.checkApprovalIsNeeded)
-		s.network.onSend = s.checkDeletionsAreNeeded
+		s.network.onSend = s.recordLateCopies
 		s.startFaults()
 		s.Run(s.faultsEnd)
 	}, checkEnd)
@@ -97,6 +97,9 @@ func (s *schedule) runWithFaults(runFaults func(), checkEnd func() error) (resul
 	}
 	if result.Err == nil {
 		_, result.Err = s.verifyHistoryWithReports(s.listReports)
+	}
+	if result.Err == nil {
+		result.Err = s.checkMasks()
 	}
 	if result.Err == nil {
 		result.Err = checkEnd()

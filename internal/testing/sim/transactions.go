@@ -108,7 +108,7 @@ func (s *schedule) runWithTransactions(checkEnd func() error) ScheduleResult {
 		duration := s.faultsEnd
 		s.faultsEnd = 0
 		s.startMonitor(s.handleTransition, s.checkApprovalIsNeeded)
-		s.network.onSend = s.checkDeletionsAreNeeded
+		s.network.onSend = s.recordLateCopies
 		s.RunUntil(operatorTimeout, s.IsHealthy)
 		s.writeParcelTables()
 		s.faults = append(s.faults, (*schedule).loseBlock, (*schedule).approveLoss)

@@ -58,12 +58,6 @@
   replacement: 'false && isOvertaken && overtaken == server'
   package: testing/incident
   test: TestApprovalIsRefusedWhileOnlyThePrimarysStoreHangs
-- name: archive_waiver_is_revoked
-  file: meta/planning/loop.go
-  text: '!l.executor.MaybeRevokeArchiveWaiver(record)'
-  replacement: 'true'
-  package: testing/incident
-  test: TestLateReadOfAnotherNodeRevokesAWaiver
 - name: archive_position_of_the_server_is_compared
   file: meta/archiveread/server_access.go
   text: 'r.access.evidence.Committed.Decree < getArchivedDecree(&r.result)'
@@ -94,12 +88,6 @@
   replacement: 'false'
   package: testing/incident
   test: TestOutdatedDirectoryDoesNotHideAnUnreadableArchive
-- name: archive_inherited_approval_ends
-  file: node/approval/archive_check.go
-  text: 'case a.hasUncheckedDirectory(approved):'
-  replacement: 'case false:'
-  package: testing/incident
-  test: TestPrimaryWithoutTheMountEndsAnInheritedApproval
 - name: archive_source_error_is_reported
   file: node/archive_donor.go
   text: 'err = secondErr'

@@ -40,36 +40,6 @@
   replacement: 'false && s.isForeignLoss('
   package: testing/incident
   test: TestSalvageRefusesTheApprovalsOfAnotherBranch
-- name: deletion_awaits_every_running_copy
-  file: node/approval/archive_check.go
-  text: 'case a.postponeDeletion():'
-  replacement: 'case false:'
-  package: testing/incident
-  test: TestApprovalDeletesNothingThatARunningNodeHas
-- name: deletion_awaits_a_silent_holder
-  file: storage/transfer/pull.go
-  text: 'p.recordSilentHolders(span)'
-  replacement: ''
-  package: testing/incident
-  test: TestApprovalAwaitsAHolderThatFailsToSendTheBlock
-- name: deletion_awaits_a_failed_repair
-  file: storage/transfer/repair_outcome.go
-  text: 'err = cmp.Or(err, outcome.err, f.retryError)'
-  replacement: ''
-  package: testing/incident
-  test: TestApprovalDeletesNothingThatARunningNodeHas
-- name: deletion_awaits_a_silent_donor
-  file: node/salvage/failures.go
-  text: 'awaited = append(awaited, listed.AwaitedCopy)'
-  replacement: ''
-  package: testing/incident
-  test: TestApprovalDeletesNothingThatARunningNodeHas
-- name: unreadable_quarantine_is_no_answer
-  file: node/displaced.go
-  text: 'waiters = nil'
-  replacement: ''
-  package: testing/incident
-  test: TestApprovalAwaitsADonorThatCannotReadItsQuarantine
 - name: salvage_checks_the_disk_space
   file: node/salvage/attempt.go
   text: '!s.env.Tables.HasSpaceForSalvage(s.partition, request, inputs)'

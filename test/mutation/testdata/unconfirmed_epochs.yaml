@@ -123,19 +123,7 @@
   text: '!p.MayRecordDeletion()'
   replacement: 'false'
   package: testing/incident
-  test: TestDelayedDeletionRepeatsTheLastAttempt
-- name: postponed_deletion_expires
-  file: meta/planner/serving_deletion.go
-  text: 'request.IsExpired = !request.Deletion.IsRetroactive'
-  replacement: ''
-  package: testing/incident
-  test: TestDelayedDeletionRepeatsTheLastAttempt
-- name: unanswered_deletion_expires
-  file: node/replica/replica.go
-  text: 'IsExpired: applier.IsRequestExpired()'
-  replacement: 'IsExpired: false'
-  package: testing/incident
-  test: TestDelayedDeletionRepeatsTheLastAttempt
+  test: TestDelayedDeletionDestroysNothing
 - name: deleted_block_is_not_pending
   file: meta/diagnosis/pending_approval.go
   text: 'found.Record.ListApprovalsWithoutDeletion()'
@@ -178,15 +166,3 @@
   replacement: ''
   package: testing/incident
   test: TestLoneSurvivorReadsAfterACrashThatFollowsADeletion
-- name: pages_expire_no_deletion
-  file: meta/reconfiguration/requests.go
-  text: 'request.IsExpired = known.IsExpired'
-  replacement: ''
-  package: testing/incident
-  test: TestSlowCommitsOfPagesExpireNoDeletion
-- name: repair_expires_a_paged_deletion
-  file: meta/reconfiguration/requests.go
-  text: 'request.IsExpired || request.HasRepairedBlock'
-  replacement: 'request.IsExpired || false'
-  package: testing/incident
-  test: TestRepairDuringTheCommitsOfPagesEndsTheDeletion

@@ -18,7 +18,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// pendingPeriod exceeds several last attempts of an approval, and each timeout of a salvage.
+// pendingPeriod exceeds each timeout of a salvage.
 const pendingPeriod = 50 * time.Second
 
 // donorKind is what the stopped node c has of a block that is lost on a and b.
@@ -48,16 +48,6 @@ func (s *scenario) loseBlockThatCHas(kind donorKind) []*sim.Call {
 	require.Len(s.t, s.getManifest().Files, 1)
 	s.loseBlock(0)
 	return writes
-}
-
-// requirePendingApproval approves the lost blocks, and requires that no deletion follows, and that the diagnosis names awaited.
-func (s *scenario) requirePendingApproval(awaited *sim.Node) {
-	s.t.Helper()
-	s.approveLoss(0, s.diagnosePartition(0).Loss)
-	s.requireNever(pendingPeriod, "a deletion", func() bool { return len(s.GetRecord(0).Deletions) > 0 })
-	diagnosis := s.diagnosePartition(0)
-	require.Contains(s.t, diagnosis.WaitingFor, getName(awaited))
-	require.Contains(s.t, diagnosis.Reason, "so no approval deletes a block")
 }
 
 func (s *scenario) requireRepairWithoutDeletion(writes []*sim.Call) {
@@ -101,8 +91,8 @@ var supplyFaults = []struct {
 	}},
 }
 
-// Whatever c has, and whichever fault begins at whichever step of the repair or the salvage, an approval deletes nothing.
-func TestApprovalDeletesNothingThatARunningNodeHas(t *testing.T) {
+// Whatever c has, and whichever fault begins at whichever step of the repair or the salvage, an approval destroys nothing.
+func TestApprovalDestroysNothingThatARunningNodeHas(t *testing.T) {
 	t.Parallel()
 	for kind := range donorKindCount {
 		for _, supplyFault := range supplyFaults {
@@ -116,18 +106,10 @@ func TestApprovalDeletesNothingThatARunningNodeHas(t *testing.T) {
 					s.restoreNetwork()
 					faulty := supplyFault.inject(s)
 					s.approveLoss(0, s.diagnosePartition(0).Loss)
-					s.requireNever(pendingPeriod, "a deletion", func() bool { return len(s.GetRecord(0).Deletions) > 0 })
-					if countLostBlocks(s.getServer()) > 0 { // A donor needs no descriptor for the items that it has read.
-						diagnosis := s.diagnosePartition(0)
-						require.Contains(s.t, diagnosis.WaitingFor, getName(faulty))
-						require.Contains(s.t, diagnosis.Reason, "so no approval deletes a block")
-						if faulty == s.a {
-							require.Contains(s.t, diagnosis.Reason, getName(s.a)+" cannot finish the repair")
-						}
-					}
+					s.Run(pendingPeriod)
 					faulty.Disk.SetDenial(fault.Denial{})
 					s.restoreNetwork()
-					s.requireRepairWithoutDeletion(writes)
+					s.requireNoDestroyedKey(writes)
 				})
 			})
 		}
@@ -135,7 +117,7 @@ func TestApprovalDeletesNothingThatARunningNodeHas(t *testing.T) {
 }
 
 // The primary's own repair is the only attempt that can show that c has the block.
-func TestApprovalAwaitsAHolderThatFailsToSendTheBlock(t *testing.T) {
+func TestApprovalDestroysNothingOfAHolderThatFailsToSendTheBlock(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		s.SetValueSize(tableValueSize)
 		writes := s.writeTable(20)
@@ -146,23 +128,23 @@ func TestApprovalAwaitsAHolderThatFailsToSendTheBlock(t *testing.T) {
 		}
 		require.Positive(s.t, s.runTask(wire.TaskScrub).BlocksUnrepairable)
 		s.approveLoss(0, s.diagnosePartition(0).Loss)
-		s.requireNever(pendingPeriod, "a deletion", func() bool { return len(s.GetRecord(0).Deletions) > 0 })
+		s.Run(pendingPeriod)
 		s.restoreNetwork()
-		s.requireRepairWithoutDeletion(writes)
+		s.requireNoDestroyedKey(writes)
 	})
 }
 
-func TestPendingApprovalPermitsFlushesAndEndsWithTheStopOfItsNode(t *testing.T) {
+func TestSilentDonorDelaysNoApproval(t *testing.T) {
 	runScript(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
 		writes := s.loseBlockThatCHas(donorHasEntries)
 		s.dropDonatedData()
 		s.startNodes(s.c)
 		s.waitUntilHealthy()
-		s.requirePendingApproval(s.c)
+		s.approveAndDelete()
 		require.True(s.t, s.flushNewKey())
-		s.dropReplica(s.c)
-		s.waitUntil("the approval has taken effect", func() bool { return len(s.getManifest().AcceptedBlocks) > 0 })
-		s.requireAbsent(writes[0])
+		s.restoreNetwork()
+		s.waitForReplayAdvice()
+		s.requireReplayOfMaskedKeys(writes)
 	})
 }
 
@@ -179,8 +161,6 @@ func TestSalvageAwaitsDiskSpace(t *testing.T) {
 		})
 		s.Run(waitTimeout)
 		require.Empty(s.t, requests.matches, "the primary fetches an older table")
-		s.requirePendingApproval(s.a)
-		require.Contains(s.t, s.diagnosePartition(0).Reason, "lacks the disk space")
 		s.limitFreeBytes(s.a, 1<<30)
 		s.requireRepairWithoutDeletion(writes)
 	})
@@ -311,7 +291,7 @@ func TestContradictedCheckpointSalvagesNothing(t *testing.T) {
 }
 
 // c gets no request before the fault, so it has no item in memory.
-func TestApprovalAwaitsADonorThatCannotReadItsQuarantine(t *testing.T) {
+func TestApprovalDestroysNothingOfADonorThatCannotReadItsQuarantine(t *testing.T) {
 	runScript(t, sim.Options{}, func(s *scenario) {
 		writes := s.loseBlockThatCHas(donorHasEntries)
 		interceptMessages(s, anyAddress, s.c.Address(), sim.Drop, func(batch *wire.Replication) bool { return len(batch.EntryRequests) > 0 })
@@ -321,9 +301,9 @@ func TestApprovalAwaitsADonorThatCannotReadItsQuarantine(t *testing.T) {
 		s.c.Disk.SetDenial(fault.Denial{Paths: []string{"quarantine"}})
 		s.restoreNetwork()
 		s.approveLoss(0, s.diagnosePartition(0).Loss)
-		s.requireNever(pendingPeriod, "a deletion", func() bool { return len(s.GetRecord(0).Deletions) > 0 })
+		s.Run(pendingPeriod)
 		s.c.Disk.SetDenial(fault.Denial{})
-		s.requireRepairWithoutDeletion(writes)
+		s.requireNoDestroyedKey(writes)
 	})
 }
 

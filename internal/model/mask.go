@@ -1,0 +1,58 @@
+package model
+
+import "slices"
+
+//msgp:vartuple Mask LastWrite
+
+// LastWrite is a position after which no entry through a deletion's checkpoint has written a key that it masks in File.
+type LastWrite struct {
+	File     FileID
+	Position Position
+}
+
+// Mask is the part of a Deletion that concerns one file. A late copy is any copy of the partition from before that deletion.
+type Mask struct {
+	// Sequence, Through and AppliesByFile are those of the Deletion.
+	Sequence      uint64
+	Through       Decree
+	AppliesByFile bool
+	// Blocks lists the deletion's blocks of one file. It is not empty.
+	Blocks []LostBlock
+	// LastWrite is the position that a late copy must reach. It is zero in a deletion from before MaskVersion.
+	LastWrite Position
+}
+
+// ListMasks returns one Mask for each file of the deletion.
+func (d *Deletion) ListMasks() (masks []Mask) {
+	for _, block := range d.Blocks {
+		if len(masks) == 0 || masks[len(masks)-1].GetFile() != block.File {
+			mask := Mask{Sequence: d.Sequence, Through: d.Through, AppliesByFile: d.AppliesByFile}
+			if index := slices.IndexFunc(d.LastWrites, func(last LastWrite) bool { return last.File == block.File }); index >= 0 {
+				mask.LastWrite = d.LastWrites[index].Position
+			}
+			masks = append(masks, mask)
+		}
+		masks[len(masks)-1].Blocks = append(masks[len(masks)-1].Blocks, block)
+	}
+	return masks
+}
+
+// FindKeySet returns the element of KeySets for file, or nil.
+func (d *Deletion) FindKeySet(file FileID) *DeletedKeySet {
+	if index := slices.IndexFunc(d.KeySets, func(set DeletedKeySet) bool { return set.File == file }); index >= 0 {
+		return &d.KeySets[index]
+	}
+	return nil
+}
+
+// GetFile returns the file of the blocks.
+func (m *Mask) GetFile() FileID { return m.Blocks[0].File }
+
+// ListOwnedRanges returns the keys of the blocks, and all other records of the collections at their bounds.
+func (m *Mask) ListOwnedRanges() KeyRangeSet {
+	ranges := make([]KeyRange, len(m.Blocks))
+	for index, block := range m.Blocks {
+		ranges[index] = KeyRange{Start: GetOwner(block.Keys.Start), End: GetOwnedRange(GetOwner(block.Keys.AddUpperBound().End)).End}
+	}
+	return joinKeyRanges(ranges)
+}

@@ -1,0 +1,42 @@
+- name: mask_spares_keys_with_a_record
+  file: meta/tasks/quarantine_masks.go
+  text: 'keys != nil && !table.IsKeyDeleted(keys, key)'
+  replacement: 'keys != nil && false && table.IsKeyDeleted(keys, key)'
+  package: testing/incident
+  test: TestReplayRestoresNoKeyThatWasDeletedBeforeTheApproval
+- name: late_copy_must_reach_the_last_write
+  file: operator/replay/masks.go
+  text: 'case key.masking != api.MaskingProven:'
+  replacement: 'case false:'
+  package: testing/incident
+  test: TestReplayWithholdsTheValuesOfAStaleCopy
+- name: last_write_covers_the_layers_above
+  file: node/deletion/late_copy.go
+  text: 'last = getLaterPosition(last, positions[layer.File])'
+  replacement: ''
+  package: testing/incident
+  test: TestReplayRestoresNoValueBelowAnotherMask
+- name: deletion_keeps_later_deletes
+  file: node/replica/lost_entries.go
+  text: 'stored.Time != 0 && isRecent(stored.Time)'
+  replacement: 'stored.Time < 0'
+  package: testing/incident
+  test: TestReplayRestoresTheMaskedKeysOfAReturningCopy
+- name: deletion_bounds_its_erased_records
+  file: storage/engine/build.go
+  text: 'b.manifest.ErasedBelow = request.Base.Position.Decree + 1'
+  replacement: ''
+  package: testing/incident
+  test: TestReplayRestoresTheMaskedKeysOfAReturningCopy
+- name: archive_is_searched_for_masked_keys
+  file: node/replica/replica.go
+  text: 'r.primary.search.Tick(now)'
+  replacement: ''
+  package: testing/incident
+  test: TestArchiveSuppliesTheKeysThatAPrimaryWithAnotherStoreHasMasked
+- name: replayed_keys_end_the_archive_search
+  file: node/approval/archive_search.go
+  text: 'if slices.ContainsFunc(archived.Records, isMasked) {'
+  replacement: 'if true || slices.ContainsFunc(archived.Records, isMasked) {'
+  package: testing/incident
+  test: TestArchiveSuppliesTheKeysThatAPrimaryWithAnotherStoreHasMasked
