@@ -3,7 +3,10 @@
 
 # The tests of these lanes wait in real time, so each lane has its cores to itself. An entry is NAME:CORE_COUNT. The lanes
 # start as cores become free, the earlier ones first, so the list begins with the longest.
-readonly realtime_lanes=(overload:4 race_processes:8 promises:12 realtime_mutants:4 race_tools:4 upgrade:12 processes:8 runbook:8 race_drills:8 drills:8 clients:4 tools:4)
+readonly realtime_lanes=(
+	overload:4 race_processes:8 promises:12 realtime_mutants:4 goldens:4
+	upgrade:12 race_tools:4 processes:8 runbook:8 race_drills:8 drills:8 clients:4 tools:4
+)
 # The results of these lanes do not depend on their speed. They run at once, on the CPU time that the other lanes leave.
 readonly background_lanes=(mutants simulations race units static)
 
@@ -83,7 +86,11 @@ run_race_drills_lane() {
 
 run_runbook_lane() {
 	run_step configure_kernel_tests
-	run_step test_in_new_session ./test/runbook ./test/kernel ./test/upgrade -p 1 -timeout 1h
+	run_step test_in_new_session ./test/runbook ./test/kernel -p 1 -timeout 1h
+}
+
+run_goldens_lane() {
+	run_step go test ./test/upgrade -timeout 1h
 }
 
 run_clients_lane() {
