@@ -17,6 +17,8 @@ const (
 	scrubDelay = 30 * time.Second
 	// requestedScrubFloor is the least bytes per second of `salvor scrub`.
 	requestedScrubFloor = 4 << 20
+	// logScrubRate is the most bytes per second at which the weekly scrub reads the log.
+	logScrubRate = 32 << 20
 	// scrubSaveInterval is the least time between two writes of the scrubPlan.
 	scrubSaveInterval = 10 * time.Second
 )
@@ -63,7 +65,7 @@ func (n *Node) advanceScrub() {
 				n.options.Logger.Warn("the quarantine is damaged", "error", err)
 			}
 		})
-		n.scrubNodeFiles(func(_ wire.ScrubCounts, err error) {
+		n.scrubNodeFiles(ioscheduler.WorkStep{Kind: ioscheduler.ScrubWork, Rate: logScrubRate, Floor: scrub.MinRate}, func(_ wire.ScrubCounts, err error) {
 			if err != nil {
 				n.options.Logger.Warn("failed to scrub the node's files", "error", err)
 			}
@@ -114,7 +116,7 @@ func (n *Node) startScrub(started *task) {
 	tables := n.scrubTables(n.replicas, false, func() { runningCount-- })
 	tables.SetPace(ioscheduler.RequestedScrubWork, math.MaxInt64, requestedScrubFloor)
 	tables.SetFileCallback(n.getTableVerifier().MarkVerified)
-	n.scrubNodeFiles(func(counts wire.ScrubCounts, err error) {
+	n.scrubNodeFiles(ioscheduler.WorkStep{Kind: ioscheduler.RequestedScrubWork, Floor: requestedScrubFloor}, func(counts wire.ScrubCounts, err error) {
 		fileCounts, fileErr = counts, err
 		runningCount--
 	})

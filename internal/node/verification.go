@@ -8,6 +8,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/node/replica"
 	"github.com/pinecrest-freight/salvor/internal/storage/ioscheduler"
 	"github.com/pinecrest-freight/salvor/internal/storage/scrub"
+	"github.com/pinecrest-freight/salvor/internal/storage/wal"
 )
 
 const (
@@ -85,20 +86,16 @@ func (n *Node) startVerificationRead(replicas ...*replica.Replica) (finish func(
 // verifyLog passes only a log that needs no repair, so the pass after a repair reads what that has written.
 func (n *Node) verifyLog(verifications []*replica.Verification) {
 	finish := n.startVerificationRead(n.tasks.scrub.verifier.batch...)
-	startedAt := n.driver.Now()
-	var damagedCount int64
-	var err error
-	n.driver.Go(func() { _, damagedCount, err = n.log.Verify() }, func() {
+	floorRate := n.tasks.scrub.verifier.floorRate
+	pace := ioscheduler.WorkStep{Kind: ioscheduler.VerificationWork, Rate: max(verificationRate, floorRate), Floor: floorRate}
+	n.verifyLogInSteps(n.log.NewVerification(), pace, func(_ *wal.Verification, err error) {
 		if err != nil {
 			n.options.Logger.Warn("failed to verify the log", "error", err)
 		}
-		n.log.damaged = n.log.damaged || damagedCount > 0
 		isVerified := err == nil && !n.log.damaged
 		for _, verification := range verifications {
 			verification.IsLogVerified = isVerified
 		}
-		// A pause as long as the read leaves the device to the clients.
-		n.tasks.scrub.verifier.readyAt = 2*n.driver.Now() - startedAt
 		finish(isVerified)
 	})
 }

@@ -1,5 +1,5 @@
 // Package wal is a node's shared, preallocated, group-committed log. It reads no clock, and
-// starts goroutines only to read ahead in ScanLog: the caller runs the blocking calls (Sync, Preallocate, Reclaim and Verify).
+// starts goroutines only to read ahead in ScanLog: the caller runs the blocking calls (Sync, Preallocate, Reclaim and Verification.Advance).
 //
 // The log is one side file and a sequence of segments, in the directory "log" (see fileName), and the
 // catalog that lists them. Side files and segments have the same layout. Frames are allocated from the start, and the copies of their

@@ -55,7 +55,7 @@ type Log struct {
 	lastInheritedNumber uint64
 
 	// The lock order is reclaimMutex, allocationMutex, mutex.
-	// reclaimMutex keeps Reclaim from removing a file that Verify reads.
+	// reclaimMutex keeps Reclaim from removing a file that a Verification is reading.
 	reclaimMutex sync.Mutex
 	// uncheckedFiles is the rest of an interrupted pass of HasLostFrames. reclaimMutex guards it.
 	uncheckedFiles []*logFile

@@ -67,3 +67,10 @@
   replacement: 'l.quotaFreeAt = min(l.quotaFreeAt, s.clock.Now()-credit)'
   package: node
   test: TestStallsOfTheMachineDoNotCollapseARebuild
+
+- name: verification_reads_the_replaced_side_file
+  file: storage/wal/verify.go
+  text: ' || v.isAtSide && v.files[0] != side'
+  replacement: ''
+  package: storage/wal
+  test: TestVerificationReadsTheRecordsThatAReclamationHasMoved

@@ -72,8 +72,8 @@
   test: TestIncident41LogContinuesAfterASyncWithoutSpace
 - name: log_scrub_reads_device
   file: storage/wal/verify.go
-  text: 'file.ReadDeviceAt, 0,'
-  replacement: 'file.ReadAt, 0,'
+  text: 'file.ReadDeviceAt, start,'
+  replacement: 'file.ReadAt, start,'
   package: storage/wal
   test: TestIncident39VerifyReadsTheDevice
 - name: log_outlasts_exhaustion
