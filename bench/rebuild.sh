@@ -3,6 +3,7 @@
 # Four nodes with three cores each, TLS and default settings hold GIGABYTES of settled tables with values of 256 B, and one is lost.
 # The others each send and receive a quarter of that from an empty page cache, at RATE (auto, or such as 167MB/s), and are each the
 # primary of 2,250 writes/s. The baseline is the same load on those nodes once they have three copies again.
+# The same load then runs beside a scrub. LATENCY_FACTOR replaces the default.
 # It fails if the rebuild takes less than MIN_SECONDS (20), or if the history check, a scrub or a sample of reads fails.
 #
 # The nodes share the disk under TMPDIR, which needs 4 times GIGABYTES, so it carries three nodes' traffic. No link limits them.
@@ -39,7 +40,7 @@ NODE_THREADS=3 start_processes '[mn]*'
 wait_until_healthy "$partition_count"
 wait_for_merges
 for index in 0 1 2; do taskset -apc "$((3 * index))-$((3 * index + 2))" "$(list_pids "n$index")" >/dev/null; done
-"$salvor" rebuild set --rate "$rate" >/dev/null
+"$salvor" rebuild set --rate "$rate" ${LATENCY_FACTOR:+--latency-factor "$LATENCY_FACTOR"} >/dev/null
 "$salvor" rebuild pause >/dev/null
 kill_nodes n3
 "$salvor" decommission n3 >/dev/null
@@ -58,8 +59,9 @@ echo "writes with three copies: $writes"
 echo "rate $rate: $copied GB in $rebuild_seconds s, $(calculate "$copied * 1000 / 3 / $rebuild_seconds" 0) MB/s in and out of each node;" \
 	"$(calculate "($rebuild_cpu_seconds - $cpu_seconds / $seconds * $rebuild_seconds) / $copied") CPU seconds per GB at both ends"
 
+measure_writes scrub "$salvor" scrub 2>/dev/null
+echo "writes in a scrub of $seconds s: $writes"
 "$salvor" check "$directory"/history-* 2>/dev/null | tail -n 1
-"$salvor" scrub 2>/dev/null
 run_dataset load -rate 5000 -duration 2s >/dev/null
 if ((${rebuild_seconds%.*} < min_seconds)); then
 	echo "the rebuild took $rebuild_seconds s, expected at least $min_seconds s: raise GIGABYTES from $gigabytes" >&2

@@ -23,7 +23,10 @@ const (
 	// One queue leaves at least retainedShare of a capacity that a second measurement has confirmed, and half of another.
 	retainedShare = 0.95
 	// Two capacities agree if the lower is at least agreementShare of the higher.
-	agreementShare = 0.85
+	agreementShare = 0.87
+	// A node makes no holds if its delay budget is at least coarseDelayBudget, or its jitter coarseJitterFactor times the tolerance
+	// of a quiet path. A queue then lowers the rate to windowGain times the throughput.
+	coarseDelayBudget, coarseJitterFactor, windowGain = 4 * time.Millisecond, 8, 1.5
 	// A throughput is a mean over one to two times measurementTime.
 	measurementTime = 50 * time.Millisecond
 	// The estimates of the noise fall, and the base transit time rises, with halfLife. All end resetTimeout after the last sample.
@@ -34,8 +37,8 @@ const (
 type transitSample struct {
 	now, wallTime, transit, delayBudget time.Duration
 	// totalBytes counts all paced blocks, of which this request had size. They count before the queue if isOutbound is set.
-	size, totalBytes               int64
-	isOutbound, isIdle, sharesLink bool
+	size, totalBytes       int64
+	isOutbound, sharesLink bool
 }
 
 // roundEnd is the total of the paced bytes at the end of a round, and the round's median transit time.
@@ -50,6 +53,7 @@ type roundEnd struct {
 // A search raises the rate within a tenth of a second until a queue forms, and the throughput then is the capacity. A hold
 // stays below that, and a probe approaches it again. A queue that has another cause lowers the capacity too, but by a bounded
 // amount: once it no longer agrees with its confirmed value, the tolerated delay doubles, and a new search begins.
+// Where the jitter is several milliseconds, the windows alone limit the flow (followThroughput).
 type congestionControl struct {
 	rate float64
 	// capacity is 0 during a search. confirmedCapacity is its highest value since the hold period was last the shortest, or 0.
@@ -105,7 +109,9 @@ func (c *congestionControl) addSample(sample transitSample) (drainTime time.Dura
 	round := roundEnd{now, c.transits[len(c.transits)/2], sample.totalBytes}
 	// A bottleneck delivers evenly. A round that is mostly one gap has met a stall, or a lack of requests.
 	if c.longestGap > max((now-c.lastRound.time)/2, roundSampleCount*sample.delayBudget) {
-		c.hasQueue, c.older, c.newer = false, round, round
+		if c.hasQueue, c.older, c.newer = false, round, round; !c.hasCapacity() {
+			c.raiseRate(sample, round)
+		}
 	} else {
 		drainTime = c.endRound(sample, round)
 	}
@@ -128,6 +134,10 @@ func (c *congestionControl) endRound(sample transitSample, round roundEnd) (drai
 	c.updateTransitTimes(round)
 	queueDelay, jitter := round.transit-c.usualTransit, max(c.timerJitter, c.pathJitter)
 	quietTolerance := max(sample.delayBudget/2, GetTransferTime(sample.size, int64(c.rate))/4)
+	if sample.delayBudget >= coarseDelayBudget || jitter >= coarseJitterFactor*quietTolerance {
+		c.followThroughput(sample, round, max(2*sample.delayBudget, jitter))
+		return 0
+	}
 	isHolding := round.time < c.probeAt
 	if queueDelay <= max(quietTolerance, jitter) {
 		if c.hasQueue = false; !isHolding {
@@ -155,6 +165,17 @@ func (c *congestionControl) endRound(sample transitSample, round roundEnd) (drai
 	drainTime = min(2*(round.transit-c.baseTransit), minHoldPeriod)
 	c.drainedAt, c.usualTransit, c.hasQueue = round.time+drainTime, 0, false
 	return drainTime
+}
+
+// followThroughput replaces holds and probes where a queue cannot be told from jitter. The windows then limit the flow, and the
+// rate only sizes them. It never falls below the throughput, so no delay can make it collapse.
+func (c *congestionControl) followThroughput(sample transitSample, round roundEnd, tolerance time.Duration) {
+	c.startSearch()
+	if c.hasQueue, c.usualTransit = false, round.transit; round.transit-c.baseTransit <= tolerance {
+		c.raiseRate(sample, round)
+	} else {
+		c.rate = min(c.rate, max(HoldShare*c.rate, windowGain*sample.getThroughput(c.older, round), minRate))
+	}
 }
 
 func (c *congestionControl) updateTransitTimes(round roundEnd) {
@@ -200,7 +221,5 @@ func (c *congestionControl) holdCapacity(sample transitSample, throughput float6
 	if c.confirmedCapacity = max(c.confirmedCapacity, capacity); c.holdPeriod == minHoldPeriod {
 		c.confirmedCapacity = 0
 	}
-	if c.capacity, c.rate = capacity, HoldShare*capacity; sample.isIdle {
-		c.rate = capacity
-	}
+	c.capacity, c.rate = capacity, HoldShare*capacity
 }

@@ -94,7 +94,7 @@ func (l *latencyLoop) endSlot(end slotInput) {
 	rate := float64(end.backgroundBytes-l.start.backgroundBytes) / max(end.now-l.start.now, 1).Seconds()
 	switch {
 	case !end.hasLiveWrites:
-		l.limit, l.isRamping, l.verdicts, l.recentP99s = initialLimit, true, 0, l.recentP99s[:0]
+		l.limit, l.isRamping, l.verdicts, l.samples, l.recentP99s = initialLimit, true, 0, l.samples[:0], nil
 	case l.isPaused && end.mayPause || rate == 0:
 		l.endQuietSlot(end.latencyFactor)
 	default:

@@ -23,6 +23,8 @@ const (
 const (
 	// MinRequestSize and MaxRequestSize bound a paced request.
 	MinRequestSize, MaxRequestSize = 16 << 10, 512 << 10
+	// Longer requests would yield too few samples for a fast search.
+	maxRequestTime = 8 * time.Millisecond
 	// The window permits a queue of windowFactor delay budgets, and a sender bursts for burstFactor of them.
 	windowFactor, burstFactor = 3, 2
 	// maxDebt bounds how long a burst of live bytes delays blocks after it has ended.
@@ -66,9 +68,9 @@ func (l *Link) getBytesIn(duration time.Duration) int64 {
 	return int64(float64(l.getRate()) * duration.Seconds())
 }
 
-// GetRequestSize returns the bytes that occupy the link for the delay budget.
+// GetRequestSize returns the bytes that occupy the link for the delay budget, or for maxRequestTime.
 func (l *Link) GetRequestSize() int64 {
-	return min(max(l.getBytesIn(l.scheduler.getDelayBudget()), MinRequestSize), MaxRequestSize)
+	return min(max(l.getBytesIn(min(l.scheduler.getDelayBudget(), maxRequestTime)), MinRequestSize), MaxRequestSize)
 }
 
 // GetWindowTime returns how much of the rate may be in flight: the base transit time, and the longest queue. It does not
@@ -170,7 +172,7 @@ func (l *Link) AddTransit(transit time.Duration, size int64) {
 	s, now := l.scheduler, l.scheduler.clock.Now()
 	drainTime := l.congestion.addSample(transitSample{
 		now: now, wallTime: now + s.wallOffset, transit: max(transit, 1), size: size, totalBytes: l.traffic.PacedBytes,
-		delayBudget: s.getDelayBudget(), isIdle: s.isIdle(), sharesLink: s.settings.SharesLink, isOutbound: l == &s.Outbound,
+		delayBudget: s.getDelayBudget(), sharesLink: s.settings.SharesLink, isOutbound: l == &s.Outbound,
 	})
 	if drainTime > 0 && !s.IsFixed() && l.congestion.rate > float64(s.settings.Floor) {
 		l.linkFreeAt = max(l.linkFreeAt, now+drainTime)

@@ -16,7 +16,9 @@ const (
 	// The delay budget is the queue that background blocks may form at one link or disk. A write passes several, so each
 	// gets 1/delayBudgetDivisor of the write p99.
 	delayBudgetDivisor             = 4
-	minDelayBudget, maxDelayBudget = time.Millisecond, 16 * time.Millisecond
+	minDelayBudget, maxDelayBudget = time.Millisecond, 64 * time.Millisecond
+	// idleDelayBudget applies without live traffic.
+	idleDelayBudget = 16 * time.Millisecond
 	// activityTimeout is how long after the last write or request the node counts as having those.
 	activityTimeout = time.Second
 	// maxIdleRate exceeds the bytes per second of heartbeats, probes and changes of records.
@@ -53,8 +55,8 @@ type Scheduler struct {
 	latency                  latencyLoop
 	// writesEndAt is activityTimeout after the last live write.
 	writesEndAt time.Duration
-	// usualP99 is the write p99 without a rebuild, or the lowest during one. It is 0 while unknown.
-	usualP99 time.Duration
+	// usualP99 is the recent write p99, or 0. During a rebuild it is at most p99BeforeRebuild, so that no delay raises its own bound.
+	usualP99, p99BeforeRebuild time.Duration
 	// activeUntil is activityTimeout after the last request of each Priority, sent or received.
 	activeUntil [maxPriority + 1]time.Duration
 	work        [workKindCount]workPacer
@@ -99,14 +101,17 @@ func (s *Scheduler) advanceSlot(now time.Duration) {
 		return
 	}
 	hasSecondCopy := s.isActive(SecondCopyPriority)
+	isUnthrottled := s.IsRebuilding() && (s.IsFixed() || s.settings.Floor >= s.getLinkRate())
 	s.latency.endSlot(slotInput{
 		now: now, wallTime: now + s.wallOffset, latencyFactor: s.settings.LatencyFactor, hasLiveWrites: s.HasLiveWrites(),
 		backgroundBytes: max(s.Inbound.traffic.PacedBytes, s.Outbound.traffic.PacedBytes) + s.getWorkBytes(),
-		mayPause:        !hasSecondCopy && !(s.IsRebuilding() && (s.IsFixed() || s.settings.Floor >= s.getLinkRate())),
+		mayPause:        !hasSecondCopy && !isUnthrottled,
 	})
-	// A rebuild's own delays must not raise its delay budget.
-	if p99 := s.latency.getRecentP99(); p99 > 0 && (s.usualP99 == 0 || p99 < s.usualP99 || !s.IsRebuilding()) {
-		s.usualP99 = p99
+	if p99 := s.latency.getRecentP99(); p99 > 0 {
+		if !s.IsRebuilding() || s.p99BeforeRebuild == 0 {
+			s.p99BeforeRebuild = p99
+		}
+		s.usualP99 = min(p99, s.p99BeforeRebuild)
 	}
 }
 
@@ -123,7 +128,10 @@ func (s *Scheduler) isIdle() bool {
 
 func (s *Scheduler) getDelayBudget() time.Duration {
 	if s.isIdle() {
-		return maxDelayBudget
+		return idleDelayBudget
+	}
+	if s.usualP99 == 0 {
+		return coarseDelayBudget
 	}
 	return min(max(s.usualP99/delayBudgetDivisor, minDelayBudget), maxDelayBudget)
 }

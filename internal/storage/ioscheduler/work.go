@@ -24,7 +24,7 @@ const (
 )
 
 const (
-	// During a rebuild each kind gets its floor, or 1/rebuildShareDivisor of the rebuild's rate.
+	// During a rebuild each kind gets its floor, or 1/rebuildShareDivisor of the rebuild's rate. During a second copy only merges get the latter.
 	rebuildShareDivisor = 16
 	// A kind keeps its part of the budget for workTimeout after its pause.
 	workTimeout = 250 * time.Millisecond
@@ -62,7 +62,9 @@ func (s *Scheduler) PaceWork(step WorkStep, next func()) {
 			freeRate = max(freeRate-other.rate, 0)
 		}
 	}
-	if s.IsCopying() {
+	if s.isActive(SecondCopyPriority) && step.Kind > FullMergeWork {
+		freeRate = 0
+	} else if s.IsCopying() {
 		freeRate = min(freeRate, s.GetCopyRate()/rebuildShareDivisor)
 	}
 	pacer := &s.work[step.Kind]
