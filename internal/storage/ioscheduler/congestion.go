@@ -18,8 +18,8 @@ const (
 	minHoldPeriod, maxHoldPeriod, holdFactor = 128 * time.Millisecond, 4096 * time.Millisecond, 8
 	// A probe doubles the rate in 1.5 hold periods, up to probeGain times the throughput.
 	probeGain = 1.3
-	// A queue lasts for queueTimeFactor delay budgets, unless a probe has just reached the capacity on a quiet path.
-	queueTimeFactor = 10
+	// A queue lasts for queueTimeFactor delay budgets, unless a probe has just reached the capacity with less than maxExpectedJitter.
+	queueTimeFactor, maxExpectedJitter = 10, 1500 * time.Microsecond
 	// One queue leaves at least retainedShare of a capacity that a second measurement has confirmed, and half of another.
 	retainedShare = 0.95
 	// Two capacities agree if the lower is at least agreementShare of the higher.
@@ -148,7 +148,7 @@ func (c *congestionControl) endRound(sample transitSample, round roundEnd) (drai
 	if !c.hasQueue {
 		c.hasQueue, c.queueStart = true, round
 	}
-	isExpected := !isHolding && c.hasCapacity() && c.rate >= retainedShare*c.capacity && jitter < sample.delayBudget
+	isExpected := !isHolding && c.hasCapacity() && c.rate >= retainedShare*c.capacity && jitter < min(sample.delayBudget, maxExpectedJitter)
 	if !isExpected && round.time-c.queueStart.time < queueTimeFactor*sample.delayBudget {
 		return 0
 	}
@@ -174,7 +174,7 @@ func (c *congestionControl) followThroughput(sample transitSample, round roundEn
 	if c.hasQueue, c.usualTransit = false, round.transit; round.transit-c.baseTransit <= tolerance {
 		c.raiseRate(sample, round)
 	} else {
-		c.rate = min(c.rate, max(HoldShare*c.rate, windowGain*sample.getThroughput(c.older, round), minRate))
+		c.rate = min(c.rate, max(c.rate/2, windowGain*sample.getThroughput(c.older, round), minRate))
 	}
 }
 

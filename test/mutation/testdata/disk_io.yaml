@@ -72,8 +72,8 @@
   test: TestIncident41LogContinuesAfterASyncWithoutSpace
 - name: log_scrub_reads_device
   file: storage/wal/verify.go
-  text: 'file.ReadDeviceAt, start,'
-  replacement: 'file.ReadAt, start,'
+  text: 'v.reader.readSectors(file.ReadDeviceAt,'
+  replacement: 'v.reader.readSectors(file.ReadAt,'
   package: storage/wal
   test: TestIncident39VerifyReadsTheDevice
 - name: log_outlasts_exhaustion
