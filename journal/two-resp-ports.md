@@ -50,6 +50,11 @@ A scan of exactly the node's slots misses a slot that moves from a node that has
 than a repeated one. So the cursor remembers when its scan began, and a node lists each slot that it has owned since a minute before. A substitute for a missing server keeps no such history,
 or every key would repeat for a minute after a bootstrap. Every node lists a partition without a server instead.
 
+An independent test broke that rule with node-redis, which scans one node after the other and keeps its list current: a drained node left the list before its turn, and a fifth of the keys
+were missing without an error. The former owner cannot be relied on, so **every** node now lists each slot that has left any owner, and makes a further pass for those that move during its scan.
+A restarted node lists everything for a minute. One case remains, as row 7050: the last node stops while the client is between two nodes, so that no further request reaches the cluster. Listing the
+slots of backups too would close it, and return every key three times in every scan.
+
 ## `WATCH`
 
 The port tells a cluster client, but not whether its library keeps the connection until `EXEC`. ioredis and node-redis do not, and `MOVED` cannot help: the new owner gets the bytes of an unconditional

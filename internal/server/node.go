@@ -152,6 +152,7 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	respServer.SetLocalNode(s)
 	if stored := s.node.GetDefinition(); stored != nil {
 		respServer.SetDefinition(stored)
+		respServer.NoteRestart()
 		endDefinitionWait()
 	}
 	startRouting := sync.OnceFunc(respServer.StartRouting)

@@ -27,7 +27,7 @@ func testSlowScanAdvancesBesideOtherScans(t *testing.T) {
 	table, other := &f.server.cursors, router.Cursor{Key: []byte("other")}
 	_, cursor := first.Scan(ctx, 0, "", 1).Val()
 	for range maxCursorCount {
-		table.markUsed(table.encodeCursor(other, 0))
+		table.markUsed(table.encodeCursor(other, scanPass{}))
 	}
 	keys, cursor := second.Scan(ctx, cursor, "", 1).Val()
 	require.Equal(t, []string{"b"}, keys, "on another connection, after scans that advance")
@@ -36,7 +36,7 @@ func testSlowScanAdvancesBesideOtherScans(t *testing.T) {
 	table.mutex.Unlock()
 	require.Equal(t, 1, unusedCount)
 	for range maxCursorCount {
-		table.encodeCursor(other, 0)
+		table.encodeCursor(other, scanPass{})
 	}
 	keys, _ = second.Scan(ctx, cursor, "", 1).Val()
 	require.Equal(t, []string{"c"}, keys, "on the same connection, after abandoned scans")
@@ -46,11 +46,11 @@ func TestLatestCursorsOutlastAbandonedScans(t *testing.T) {
 	for _, keySize := range []int{1, model.MaxKeySize} {
 		table, cursor := cursorTable{handleBits: 40}, router.Cursor{Key: make([]byte, keySize)}
 		for range maxCursorCount {
-			table.encodeCursor(cursor, 0)
+			table.encodeCursor(cursor, scanPass{})
 		}
 		latest := make([]uint64, maxUsedCursorCount)
 		for index := range latest {
-			if latest[index] = table.encodeCursor(cursor, 0); index%2 == 0 {
+			if latest[index] = table.encodeCursor(cursor, scanPass{}); index%2 == 0 {
 				table.markUsed(latest[index])
 			}
 		}
@@ -63,7 +63,7 @@ func TestLatestCursorsOutlastAbandonedScans(t *testing.T) {
 func TestCursorsOfLongKeysHoldBoundedMemory(t *testing.T) {
 	table, cursor := cursorTable{handleBits: 40}, router.Cursor{Key: make([]byte, model.MaxKeySize)}
 	for range maxCursorCount {
-		table.encodeCursor(cursor, 0)
+		table.encodeCursor(cursor, scanPass{})
 	}
 	require.Len(t, table.keys, maxCursorBytes/model.MaxKeySize)
 }

@@ -117,8 +117,8 @@ func TestMovedSlotIsForwardedUntilTheRedirectionDelay(t *testing.T) {
 	}
 	const movedAt = time.Hour
 	for formerOwner, isPipelined := range []bool{false, true} { // This node has the index 0.
-		table := newSlotTable(nil, newTopology(formerOwner), 0)
-		table = newSlotTable(newSlotTable(table, newTopology(2), movedAt), newTopology(2), movedAt+time.Second)
+		table := newSlotTable(nil, newTopology(formerOwner), 0, false)
+		table = newSlotTable(newSlotTable(table, newTopology(2), movedAt, false), newTopology(2), movedAt+time.Second, false)
 		require.Equal(t, noRedirection, table.findRedirection(0, movedAt+redirectionDelay-1, isPipelined))
 		require.Equal(t, 2, table.findRedirection(0, movedAt+redirectionDelay, isPipelined))
 	}

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/tidwall/redcon"
 
@@ -46,15 +45,13 @@ type cursorTable struct {
 type storedCursor struct {
 	encoded uint64
 	key     []byte
-	// startTime is the clock reading at the scan's first call on a cluster port, or else 0.
-	startTime time.Duration
-	isUsed    bool
+	pass    scanPass
+	isUsed  bool
 }
 
-// encodeCursor takes storedCursor.startTime.
-func (t *cursorTable) encodeCursor(cursor router.Cursor, startTime time.Duration) uint64 {
+func (t *cursorTable) encodeCursor(cursor router.Cursor, pass scanPass) uint64 {
 	encoded := uint64(cursor.Partition) << t.handleBits
-	if len(cursor.Key) == 0 && startTime == 0 {
+	if len(cursor.Key) == 0 && pass == (scanPass{}) {
 		return encoded
 	}
 	t.mutex.Lock()
@@ -65,7 +62,7 @@ func (t *cursorTable) encodeCursor(cursor router.Cursor, startTime time.Duration
 	if t.keys == nil {
 		t.keys = make(map[uint64]*list.Element)
 	}
-	t.keys[encoded], t.keyBytes = t.unused.PushBack(&storedCursor{encoded: encoded, key: cursor.Key, startTime: startTime}), t.keyBytes+len(cursor.Key)
+	t.keys[encoded], t.keyBytes = t.unused.PushBack(&storedCursor{encoded: encoded, key: cursor.Key, pass: pass}), t.keyBytes+len(cursor.Key)
 	for len(t.keys) > maxCursorCount || t.keyBytes > maxCursorBytes || t.used.Len() > maxUsedCursorCount {
 		// The used cursors take at most half of maxCursorBytes, so the latest maxUsedCursorCount of each list remain.
 		victims := &t.unused
@@ -89,16 +86,16 @@ func (t *cursorTable) markUsed(encoded uint64) {
 	}
 }
 
-// decodeCursor is the inverse of encodeCursor. The startTime of an unknown cursor is 0.
-func (t *cursorTable) decodeCursor(encoded uint64) (cursor router.Cursor, startTime time.Duration) {
+// decodeCursor is the inverse of encodeCursor. The pass of an unknown cursor is zero.
+func (t *cursorTable) decodeCursor(encoded uint64) (cursor router.Cursor, pass scanPass) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	cursor.Partition = model.PartitionID(encoded >> t.handleBits)
 	if element := t.keys[encoded]; element != nil {
 		stored := element.Value.(*storedCursor)
-		cursor.Key, startTime = stored.key, stored.startTime
+		cursor.Key, pass = stored.key, stored.pass
 	}
-	return cursor, startTime
+	return cursor, pass
 }
 
 // handleScan runs alone in its pipeline: after all earlier commands, and before all later ones.
@@ -117,15 +114,12 @@ func handleScan(c *connection, arguments [][]byte) ([]byte, error) {
 		return nil, err
 	}
 	count := pattern.LimitKeyCount(options.count)
-	cursor, startTime := server.cursors.decodeCursor(encoded)
+	cursor, pass := server.cursors.decodeCursor(encoded)
 	if encoded == c.lastCursor.encoded {
-		cursor.Key, startTime = c.lastCursor.key, c.lastCursor.startTime
-	}
-	if encoded == 0 && c.port == clusterPort {
-		startTime = server.readClock()
+		cursor.Key, pass = c.lastCursor.key, c.lastCursor.pass
 	}
 	c.pipeline.waitForOperations()
-	scope, err := c.getScanScope(startTime)
+	scope, err := c.getScanScope(pass, encoded == 0)
 	if err != nil {
 		return nil, err
 	}
@@ -141,11 +135,12 @@ func handleScan(c *connection, arguments [][]byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	pass = scope.pass
 	if result.Next, _ = scope.findRun(result.Next); int(result.Next.Partition) == server.cluster.Partitions {
-		result.Next, startTime = router.Cursor{}, 0
+		result.Next, pass = router.Cursor{}, scope.findNextPass(server)
 	}
 	result.Keys = slices.DeleteFunc(result.Keys, func(key []byte) bool { return !scope.includesKey(key) || !pattern.MatchKey(key) })
-	next := storedCursor{encoded: server.cursors.encodeCursor(result.Next, startTime), key: result.Next.Key, startTime: startTime}
+	next := storedCursor{encoded: server.cursors.encodeCursor(result.Next, pass), key: result.Next.Key, pass: pass}
 	reply := options.formatReply(next.encoded, &result)
 	if !c.pipeline.memory.hasCapacity(int64(len(reply))) {
 		return nil, errNoMemory

@@ -88,8 +88,41 @@ func testScanListsASlotThatHasLeftTheNode(t *testing.T) {
 	f.movePartition(3, 1)
 	require.ElementsMatch(t, expected, f.scanKeys(f.client, 0), "a scan that starts within scanStartSpread")
 	time.Sleep(2 * scanStartSpread)
-	require.ElementsMatch(t, expected, append(firstPage, f.scanKeys(f.client, cursor)...), "a scan that started before the move")
+	scanned := slices.Compact(slices.Sorted(slices.Values(append(firstPage, f.scanKeys(f.client, cursor)...))))
+	require.ElementsMatch(t, expected, scanned, "a scan that started before the move")
 	require.ElementsMatch(t, f.listOwnKeys(), f.scanKeys(f.client, 0), "a later scan")
+}
+
+// listKeysOfPartition returns those of f.keys that partition holds.
+func (f *scanFixture) listKeysOfPartition(partition model.PartitionID) []string {
+	keyMap, _ := f.server.router.GetKeyMap()
+	return slices.DeleteFunc(slices.Clone(f.keys), func(key string) bool { return keyMap.FindPartition([]byte(key)) != partition })
+}
+
+// The client has passed the new owner, and no longer lists the former one. Partition 1 is behind the cursor, and 4 is ahead of it.
+func TestScanListsASlotThatMovesBetweenOtherNodes(t *testing.T) {
+	sockettest.Run(t, func(t *testing.T) {
+		f := startScanFixture(t, 8, model.KeyHashSlot)
+		expected := slices.Concat(f.listOwnKeys(), f.listKeysOfPartition(1), f.listKeysOfPartition(4))
+		scanned, cursor, err := f.client.Scan(t.Context(), 0, "", int64(len(f.listKeysOfPartition(0))+5)).Result()
+		require.NoError(t, err)
+		require.Greater(t, cursor>>f.server.cursors.handleBits, uint64(1), "the cursor's partition")
+		f.movePartition(1, 2)
+		f.movePartition(4, 2)
+		require.ElementsMatch(t, expected, append(scanned, f.scanKeys(f.client, cursor)...), "a scan that started before the moves")
+		require.ElementsMatch(t, expected, f.scanKeys(f.client, 0), "a scan that starts within scanStartSpread")
+	})
+}
+
+func TestScanAfterARestartListsEverySlotForTheSpread(t *testing.T) {
+	sockettest.Run(t, func(t *testing.T) {
+		f := startScanFixture(t, 6, model.KeyHashSlot)
+		f.server.NoteRestart()
+		f.server.slotHistory.table.Store(nil)
+		require.ElementsMatch(t, f.keys, f.scanKeys(f.client, 0))
+		time.Sleep(2 * scanStartSpread)
+		require.ElementsMatch(t, f.listOwnKeys(), f.scanKeys(f.client, 0))
+	})
 }
 
 func TestScanFromAnUnknownCursorListsEverySlot(t *testing.T) {

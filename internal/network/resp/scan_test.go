@@ -123,10 +123,10 @@ func testScanRefusesInvalidArguments(t *testing.T) {
 func TestEvictedCursorRestartsItsPartition(t *testing.T) {
 	table := cursorTable{handleBits: 40}
 	cursor := router.Cursor{Partition: 5, Key: []byte("key")}
-	encoded := table.encodeCursor(cursor, 0)
+	encoded := table.encodeCursor(cursor, scanPass{})
 	require.Equal(t, cursor, table.getPosition(encoded))
 	for range maxCursorCount {
-		table.encodeCursor(cursor, 0)
+		table.encodeCursor(cursor, scanPass{})
 	}
 	require.Len(t, table.keys, maxCursorCount)
 	require.Equal(t, router.Cursor{Partition: 5}, table.getPosition(encoded))
@@ -137,7 +137,7 @@ func TestCursorsAreExactAsFloat64(t *testing.T) {
 		server := NewServer(config.NewCluster(partitionCount), &transport.Endpoint{}, "n0", 1)
 		for range 100 {
 			cursor := router.Cursor{Partition: model.PartitionID(partitionCount - 1), Key: []byte("key")}
-			encoded := server.cursors.encodeCursor(cursor, 0)
+			encoded := server.cursors.encodeCursor(cursor, scanPass{})
 			require.Less(t, encoded, uint64(1<<53))
 			require.Equal(t, cursor, server.cursors.getPosition(encoded))
 		}

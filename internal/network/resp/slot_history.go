@@ -34,10 +34,13 @@ type slotTimes struct {
 	movedAt [model.SlotCount]time.Duration
 	// ownedUntil follows the last time at which this node owned the slot, other than as the substitute for a missing server.
 	ownedUntil [model.SlotCount]time.Duration
+	// leftAt follows the last time at which any node ceased to be such an owner.
+	leftAt [model.SlotCount]time.Duration
 }
 
-// newSlotTable returns the successor of previous, which may be nil.
-func newSlotTable(previous *slotTable, current *topology, now time.Duration) *slotTable {
+// newSlotTable returns the successor of previous, which may be nil. With isRestart, any slot may have left its owner before the
+// first reading.
+func newSlotTable(previous *slotTable, current *topology, now time.Duration, isRestart bool) *slotTable {
 	next := &slotTable{topology: current, readAt: now, proxyAdvertisedUntil: distantPast}
 	if current.advertisedPort == proxyPort {
 		next.proxyAdvertisedUntil = distantFuture
@@ -50,16 +53,21 @@ func newSlotTable(previous *slotTable, current *topology, now time.Duration) *sl
 	}
 	next.slotTimes = &slotTimes{}
 	for slot, owner := range current.owners {
-		movedAt, ownedUntil := distantPast, distantPast
+		movedAt, ownedUntil, leftAt := distantPast, distantPast, distantPast
 		if previous != nil {
 			if movedAt, ownedUntil = previous.movedAt[slot], min(previous.ownedUntil[slot], now); previous.owners[slot] != owner {
 				movedAt = now
 			}
+			if leftAt = previous.leftAt[slot]; movedAt == now && !previous.isSubstitute(slot) {
+				leftAt = now
+			}
+		} else if isRestart {
+			leftAt = now
 		}
 		if owner == current.self && !current.isSubstitute(slot) {
 			ownedUntil = distantFuture
 		}
-		next.movedAt[slot], next.ownedUntil[slot] = movedAt, ownedUntil
+		next.movedAt[slot], next.ownedUntil[slot], next.leftAt[slot] = movedAt, ownedUntil, leftAt
 	}
 	return next
 }
@@ -80,7 +88,12 @@ type slotHistory struct {
 	table atomic.Pointer[slotTable]
 	// mutex serializes the readings.
 	mutex sync.Mutex
+	// isRestart is set by NoteRestart.
+	isRestart atomic.Bool
 }
+
+// NoteRestart tells that an earlier run of the node may have owned slots. It precedes StartRouting.
+func (s *Server) NoteRestart() { s.slotHistory.isRestart.Store(true) }
 
 // readSlotTable returns a table that is at most maxSlotTableAge old, or nil if no node serves.
 func (s *Server) readSlotTable() *slotTable {
@@ -100,7 +113,7 @@ func (s *Server) readSlotTable() *slotTable {
 	if current == nil {
 		return nil
 	}
-	table = newSlotTable(table, current, now)
+	table = newSlotTable(table, current, now, history.isRestart.Load())
 	history.table.Store(table)
 	return table
 }

@@ -17,6 +17,6 @@ func BenchmarkSlotTableOfALargeCluster(b *testing.B) {
 	for b.Loop() {
 		current.owners = spreadSlots(current.isLive)
 		current.owners.assignToServers(current.keyMap, current.servers, current.isLive)
-		newSlotTable(nil, current, 0)
+		newSlotTable(nil, current, 0, false)
 	}
 }

@@ -126,14 +126,20 @@
   test: TestSlotWithoutAServerIsNotRedirected
 - name: scan_lists_a_lost_slot
   file: network/resp/scan_scope.go
-  text: 'startTime - scanStartSpread'
-  replacement: 'distantFuture'
+  text: 'table.readAt - scanStartSpread'
+  replacement: 'table.readAt'
   package: network/resp
   test: TestScanListsASlotThatHasLeftTheNode
+- name: scan_repeats_for_a_slot_that_has_moved
+  file: network/resp/scan_scope.go
+  text: 'slices.Max(newest.leftAt[:]) <= s.pass.startedAt'
+  replacement: 'true'
+  package: network/resp
+  test: TestScanListsASlotThatMovesBetweenOtherNodes
 - name: scan_lists_a_partition_without_a_server
   file: network/resp/scan_scope.go
-  text: 'return s.table.servers[partition] < 0 ||'
-  replacement: 'return false ||'
+  text: 'return s.table.servers[partition] < 0'
+  replacement: 'return false'
   package: network/resp
   test: TestScanOfEveryNodeIncludesAPartitionWithoutAServer
 - name: pending_calls_follow_the_stored_key_hash
