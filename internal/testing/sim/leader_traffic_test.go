@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	metastate "github.com/pinecrest-freight/salvor/internal/meta/state"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/model/config"
 	"github.com/pinecrest-freight/salvor/internal/wire"
@@ -146,7 +148,9 @@ func (c *trafficCluster) countMessage(from, to Address, message wire.Message) Fa
 }
 
 func (c *trafficCluster) isHealthy() bool {
-	return c.GetLeader().GetStatus().Partitions.Healthy == c.Config.Partitions
+	return len(c.GetState().Partitions) > 0 && !slices.ContainsFunc(c.GetState().Partitions, func(stored metastate.Partition) bool {
+		return stored.Record.Sealed || len(stored.Record.WriteSet) < model.ReplicaCount
+	}) && c.GetLeader().GetStatus().Partitions.Healthy == c.Config.Partitions
 }
 
 func (c *trafficCluster) runPhase(name string, duration time.Duration) *trafficCounts {
@@ -157,19 +161,21 @@ func (c *trafficCluster) runPhase(name string, duration time.Duration) *trafficC
 // runPhaseUntil checks isDone every 50 ms, and returns and logs the counts until then.
 func (c *trafficCluster) runPhaseUntil(name string, isDone func() bool) *trafficCounts {
 	counts := &trafficCounts{sent: map[string]trafficCount{}, received: map[string]trafficCount{}}
+	pprof.SetGoroutineLabels(pprof.WithLabels(c.t.Context(), pprof.Labels("phase", name)))
 	startedAt, firstEntry := c.now, len(c.meta.log)
 	for c.counts = counts; !isDone(); {
 		for deadline := c.now + 50*time.Millisecond; c.step(deadline); {
 		}
 		require.NoError(c.t, c.Err())
-		require.Less(c.t, c.now-startedAt, 2*time.Minute, "phase %q has not ended", name)
+		require.Less(c.t, c.now-startedAt, 30*time.Second, "phase %q has not ended", name)
 	}
 	for _, entry := range c.meta.log[firstEntry:] {
 		counts.entries.messageCount++
 		counts.entries.byteCount += len(entry.command)
 	}
-	c.t.Logf("%s: %v simulated, %v in the loop; entries %v, routes of one subscriber %v, %d records, %d change requests", name,
-		c.now-startedAt, counts.loopTime.Round(time.Millisecond), counts.entries, counts.routes, counts.recordCount, counts.changeRequestCount)
+	c.t.Logf("%s: %v simulated, %v in the loop; entries %v, routes of one subscriber %v, %d records, %d change requests, verdicts %+v", name,
+		c.now-startedAt, counts.loopTime.Round(time.Millisecond), counts.entries, counts.routes, counts.recordCount, counts.changeRequestCount,
+		c.GetLeader().GetFailureCounts())
 	for _, kind := range slices.Sorted(maps.Keys(counts.sent)) {
 		c.t.Logf("    sent %s %v", kind, counts.sent[kind])
 	}
@@ -245,6 +251,7 @@ func TestLeaderTrafficReport(t *testing.T) {
 	}
 	c := newTrafficCluster(t, *trafficNodeCount, *trafficPartitionCount)
 	c.chargesLoopTime = true
+	c.runPhase("first searches for mark holders", 3*time.Second)
 	c.runPhase("steady", 2*time.Second)
 	failure, _, _ := c.runOutage()
 	t.Logf("the failure costs %d bytes with each live node as a subscriber", failure.sumSentBytes(*trafficNodeCount/2))
