@@ -52,3 +52,24 @@ func TestParallelPlanningEqualsSerialPlanning(t *testing.T) {
 	require.Equal(t, serial.partitions.GetStateCounts(), parallel.partitions.GetStateCounts())
 	require.Equal(t, serial.partitions.GetAdvancingCount(), parallel.partitions.GetAdvancingCount())
 }
+
+// planOrderDriver counts the renewals that precede each parallel planning.
+type planOrderDriver struct {
+	*testDriver
+	renewalCounts []int
+}
+
+func (d *planOrderDriver) RunParallel(count int, work func(int)) {
+	d.renewalCounts = append(d.renewalCounts, d.renewalCount)
+	d.testDriver.RunParallel(count, work)
+}
+
+func TestRenewalDoesNotWaitForThePlanningOfAMassRecovery(t *testing.T) {
+	l := failOverPartitions(planning.ChunkLength, 1)
+	driver := &planOrderDriver{testDriver: l.Driver.(*testDriver)}
+	l.Driver = driver
+	l.HandleRenewalGranted(1, 1)
+	l.partitions.MarkDirty(0)
+	l.Flush()
+	require.Equal(t, []int{1}, driver.renewalCounts)
+}

@@ -52,3 +52,14 @@ func TestContendedEventLoopDoesNotHaltTheLeader(t *testing.T) {
 	require.NoError(t, cluster.Err())
 	require.Positive(t, unappliedReportCount)
 }
+
+func TestEventsThatHaveWaitedForAFlushShareTheNext(t *testing.T) {
+	const waitingCount = 10 * maxBatchLength
+	flushCount := 0
+	loop := &eventLoop{flush: func() { flushCount++ }}
+	loop.waitingCount.Add(waitingCount)
+	for range maxBatchLength + waitingCount {
+		loop.run(func() {})
+	}
+	require.Equal(t, 2, flushCount)
+}

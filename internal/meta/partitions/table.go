@@ -29,7 +29,7 @@ type Table struct {
 	// advancingCount counts the partitions in an advancing phase.
 	advancingCount int
 	massRecovery   massRecoveryState
-	// stateCounts counts the partitions by their counted state. Only the states other than dead are exact.
+	// stateCounts counts the partitions by their counted state.
 	stateCounts [wire.StateHealthy + 1]int
 	// anyLostBlocksUntil bounds every partition's LostBlocksUntil, which spares the status a scan.
 	anyLostBlocksUntil time.Duration
@@ -60,7 +60,8 @@ func (t *Table) GetEntry(partition model.PartitionID) *Entry {
 // StartEpoch follows a stored record. The evidence of the previous epoch is void.
 func (t *Table) StartEpoch(record *model.Record) {
 	if int(record.Partition) == len(t.entries) {
-		t.entries = append(t.entries, Entry{})
+		t.entries = append(t.entries, Entry{counted: wire.StateDead})
+		t.stateCounts[wire.StateDead]++
 	}
 	state := t.GetEntry(record.Partition)
 	state.proposed, state.Round, state.ChangedAt = false, nil, t.Now()

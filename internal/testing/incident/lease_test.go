@@ -133,3 +133,21 @@ func TestDeposedPrimaryDoesNotReuseReadCheck(t *testing.T) {
 		s.verifyLosslessRecovery()
 	})
 }
+
+// The leader sends the lists of down and full nodes only when they change, and no revision shows the loss of that assignment.
+func TestNodeThatHasMissedTheNodeListsGetsThemBeforeItsNextRenewal(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		s.HoldCommits(true)
+		hasLists, isLost := func(assignment *wire.Assignment) bool { return len(assignment.ListDownNodes()) > 0 }, false
+		interceptMessages(s, sim.Meta, s.a.Address(), sim.Drop, func(assignment *wire.Assignment) bool {
+			isFirst := hasLists(assignment) && !isLost
+			isLost = isLost || isFirst
+			return isFirst
+		})
+		s.c.Kill()
+		s.waitUntil("the list is lost", func() bool { return isLost })
+		repeated := interceptMessages(s, sim.Meta, s.a.Address(), sim.Deliver, hasLists)
+		require.True(s.t, s.RunUntil(s.Config.Settings.Lease, repeated.hasMatched))
+		require.Equal(s.t, []model.NodeID{s.c.ID}, repeated.matches[0].ListDownNodes())
+	})
+}

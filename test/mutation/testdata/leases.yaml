@@ -179,3 +179,9 @@
   replacement: '&model.LogHeader{Revision: &model.Revision{}}'
   package: node
   test: TestNewestRevisionOutlastsReclamation
+- name: missed_node_lists_are_requested
+  file: node/heartbeat.go
+  text: 'assignment.OmitsNodeLists && assignment.NodeListsID != lease.nodeListsID || '
+  replacement: ''
+  package: testing/incident
+  test: TestNodeThatHasMissedTheNodeListsGetsThemBeforeItsNextRenewal
