@@ -46,6 +46,16 @@ storing the ID earlier only moves it. A fix must exchange an ID that has a run b
 The stages kept the lanes that compute from those that wait in real time, and left most cores idle during the latter. Now the former run with `SCHED_IDLE` on all cores but those of
 the busy loops. Dividing the cores in two was rejected for the same idleness. The mutants are divided likewise, and a test with all guards has no timeout there.
 
+| Part | Cores | Time |
+| --- | --- | --- |
+| `test/process`, half of it in series, four tests at a time, without MinIO, Valkey and Prometheus | Any | 245 s, at a load of about 100 |
+| The same, all parallel, eight at a time, with those | 8 | 78 s, at a load of 45 |
+| Lane `race_processes`; `realtime_mutants`; `race_tools` | 8; 4; 4 | 236 s; 288 s; 244 s |
+| The drills with the race detector; the golden directories | 8; 8 | 133 s; 278 s |
+| `test/runbook`, with `TMPDIR` on the real disk | 2 | 135 s |
+
+**Not explained.** `TestIncident37BadSectorsInOneFolioOfTheLogLoseNothing/xfs` failed once: a restarted node did not register within 60 s, and then stopped cleanly. 84 further runs on ext4 and XFS passed.
+
 ## The weakened checks (row 7041)
 
 | Check | State |
