@@ -174,3 +174,11 @@ func applyNext(state *metastate.State, command metastate.Command) {
 func storeRecord(state *metastate.State, record model.Record) {
 	applyNext(state, metastate.Command{Changes: []metastate.Change{{Record: &record}}})
 }
+
+func TestStateCountsIncludeTheDeadPartitions(t *testing.T) {
+	l, _ := newTestLeader()
+	receiveHeartbeats(l, nil, 0, 1, 2)
+	require.Zero(t, l.partitions.GetStateCounts()[wire.StateDead])
+	l.nodes.MarkStopped(l.nodes.GetSession(0))
+	require.Equal(t, 1, l.partitions.GetStateCounts()[wire.StateDead])
+}

@@ -52,7 +52,7 @@ func (p *Publisher) compareAddresses() {
 }
 
 // ListOwnAddresses returns the addresses of this deployment for a receiver that has those through the entry at index.
-// sentOwnIndex holds Publisher.firstOwnIndex as of the previous call for that receiver.
+// sentOwnIndex holds Publisher.firstOwnIndex as of the previous call for that receiver. The caller must not change the result.
 func (p *Publisher) ListOwnAddresses(index uint64, sentOwnIndex *uint64) []wire.NodeAddress {
 	if p.compareAddresses(); *sentOwnIndex != p.firstOwnIndex {
 		index, *sentOwnIndex = 0, p.firstOwnIndex
@@ -60,9 +60,19 @@ func (p *Publisher) ListOwnAddresses(index uint64, sentOwnIndex *uint64) []wire.
 	if index >= min(p.lastAddressIndex, p.member.State.Applied.Index) {
 		return nil
 	}
-	return slices.DeleteFunc(p.member.State.ListAddresses(index), func(address wire.NodeAddress) bool {
-		return !p.isOwnIndex(p.member.State.GetNode(address.Node).Index)
-	})
+	// After an election or a registration, every node and every router needs the same list.
+	if query := (addressQuery{p.member.State, index, p.member.State.Applied.Index, p.firstOwnIndex}); query != p.lastQuery {
+		p.lastQuery, p.lastAddresses = query, slices.DeleteFunc(p.member.State.ListAddresses(index), func(address wire.NodeAddress) bool {
+			return !p.isOwnIndex(p.member.State.GetNode(address.Node).Index)
+		})
+	}
+	return p.lastAddresses
+}
+
+// addressQuery is all that determines a result of ListOwnAddresses.
+type addressQuery struct {
+	state                              *metastate.State
+	index, appliedIndex, firstOwnIndex uint64
 }
 
 // GetOwnClientAddress returns the RESP address of node, or "" unless it belongs to this deployment.

@@ -41,6 +41,9 @@ type Publisher struct {
 	// comparedIndex is the applied entry at the last comparison with the cluster file, and lastAddressIndex the highest
 	// NodeRecord.Index then.
 	comparedIndex, lastAddressIndex uint64
+	// lastAddresses is the result of ListOwnAddresses for lastQuery.
+	lastQuery     addressQuery
+	lastAddresses []wire.NodeAddress
 }
 
 func NewPublisher(member *leadership.Member) *Publisher {
