@@ -52,6 +52,9 @@ The files that this index omits record bugs. Those named `row-NNN-*` carry the n
 - [raft-lost-state](raft-lost-state.md), [member-files](member-files.md): how a member detects that it has lost state, and rejoins.
 - [online-membership](online-membership.md): members are added, moved and removed while the cluster runs. It replaces [metadata-growth](metadata-growth.md).
 - [confirmation](confirmation.md): storage nodes hold and confirm the metadata log.
+- [leader-work-follows-changes](leader-work-follows-changes.md): requests and lists are sent once, and decree limits share entries.
+- [packed-routes](packed-routes.md): routes are still pushed, at less than a byte for a failover.
+- [verdict-on-a-silent-rack](verdict-on-a-silent-rack.md): a few late hosts do not explain the silence of many.
 - [lineage](lineage.md): a random stamp identifies each leadership, and so each branch.
 - [reconstruction](reconstruction.md), [unheard-nodes](unheard-nodes.md): the rebuild from the held log, and what it proves without some nodes.
 - [bounded-state](bounded-state.md): records are pruned, and mark what they have dropped.
