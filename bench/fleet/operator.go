@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,11 +23,11 @@ const checkedRate = 1000
 
 // statusSample is the part of an api.Status that the report uses.
 type statusSample struct {
-	Leader, Build string
-	Partitions    api.PartitionCounts
-	Rebuild       api.RebuildStatus
-	Conditions    []string
-	TableBytes    int64
+	Leader     string
+	Partitions api.PartitionCounts
+	Rebuild    api.RebuildStatus
+	Conditions []string
+	TableBytes int64
 	// SentBytes and ReceivedBytes are the copied bytes of each node's run, by its index.
 	SentBytes, ReceivedBytes []int64
 }
@@ -97,7 +96,7 @@ func (a *agent) sampleStatus(ctx context.Context, operator *admin.Client) {
 		for _, node := range status.Nodes {
 			index := a.plan.findMachine(node.Name)
 			sample.SentBytes[index], sample.ReceivedBytes[index] = node.RebuildBytesSent, node.RebuildBytesReceived
-			sample.TableBytes, sample.Build = sample.TableBytes+node.TableBytes, cmp.Or(sample.Build, node.Build)
+			sample.TableBytes += node.TableBytes
 		}
 		for _, condition := range status.Conditions {
 			sample.Conditions = append(sample.Conditions, string(condition.Kind))
@@ -117,7 +116,9 @@ func (a *agent) checkHistory(ctx context.Context) {
 	if err != nil && !errors.Is(err, context.Canceled) {
 		log.Printf("load: %v: %s", err, loadOutput)
 	}
-	check := newCommand(context.Background(), "salvor", "check", "--offline", historyPath)
-	output, _ := check.CombinedOutput() // The record has the exit code.
-	a.addRecord(record{Check: fmt.Sprintf("exit code %d\n%s", check.ProcessState.ExitCode(), output)})
+	output, err := newCommand(context.Background(), "salvor", "check", "--offline", historyPath).CombinedOutput()
+	if err != nil {
+		output = fmt.Appendf(nil, "THE CHECK FAILED: %v\n%s", err, output)
+	}
+	a.addRecord(record{Check: string(output)})
 }

@@ -116,12 +116,18 @@ func (r *results) getSourceLimit(sources map[string]worker) (seconds float64) {
 	return seconds
 }
 
-// listReplacementPhases ends at the late nodes' return, which would complete their partitions without a copy.
-func (r *results) listReplacementPhases() []phase {
-	start, end := r.Schedule.Replace, min(cmp.Or(r.Schedule.LateReturn, r.endSeconds), r.endSeconds)
+// getReplacementStart counts the hour from the loss, and not from the operator's command.
+func (r *results) getReplacementStart() float64 {
 	if r.Scenario == scenarioHour {
-		start = r.Schedule.Fault
+		return r.Schedule.Fault
 	}
+	return r.Schedule.Replace
+}
+
+// listReplacementPhases ends at the late nodes' return, which would complete their partitions without a copy.
+// Their projection is at least minProjection.
+func (r *results) listReplacementPhases(minProjection float64) []phase {
+	start, end := r.getReplacementStart(), min(cmp.Or(r.Schedule.LateReturn, r.endSeconds), r.endSeconds)
 	partitions := phase{name: "Partitions have three copies", start: start, limitMethod: "all missing bytes over all links"}
 	// Before the fault's verdict, partitions still count as healthy.
 	healthyCount := r.getStatus(r.Schedule.Replace).Partitions.Healthy
@@ -152,7 +158,7 @@ func (r *results) listReplacementPhases() []phase {
 	}
 	partitions.limit = missingBytes / linkRate
 	if duration == unfinished {
-		partitions.projection = (end - start) * (1 + (missingBytes-receivedBytes)/lateBytes/2)
+		partitions.projection = max(minProjection, (end-start)*(1+(missingBytes-receivedBytes)/lateBytes/2)) // At the rate of the second half.
 	}
 	nodes := partitions
 	nodes.name, nodes.durations = "Targets have received 99% of their copies", nil
@@ -167,7 +173,13 @@ func (r *results) listPhases() []phase {
 	if schedule.Return > 0 {
 		phases = append(phases, r.listWritablePhases("Return", schedule.Return, roleSurviving, roleReturning)...)
 	}
-	phases = append(phases, r.listReplacementPhases()...)
+	var secondCopyProjection float64
+	for _, current := range phases {
+		if current.start == r.getReplacementStart() {
+			secondCopyProjection = max(secondCopyProjection, current.projection)
+		}
+	}
+	phases = append(phases, r.listReplacementPhases(secondCopyProjection)...)
 	if schedule.LateReturn > 0 {
 		phases = append(phases, r.listWritablePhases("Late return", schedule.LateReturn, roleSurviving, roleReturning, roleLate)...)
 	}

@@ -71,8 +71,8 @@ func (r report) printHeader(titles ...any) {
 }
 
 func (r report) printSetup() {
-	fmt.Fprintf(r.output, "Scenario %s, seed %d, build %s: %d nodes, %d partitions of %s MB, %d writes/s. The records end %.0f s after the fault.\n",
-		r.Scenario, r.Seed, r.getStatus(0).Build, r.NodeCount, r.PartitionCount, formatNumber(r.getPartitionSize()/1e6), writesPerNode*r.NodeCount,
+	fmt.Fprintf(r.output, "Scenario %s, seed %d: %d nodes, %d partitions of %s MB, %d writes/s. The records end %.0f s after the fault.\n",
+		r.Scenario, r.Seed, r.NodeCount, r.PartitionCount, formatNumber(r.getPartitionSize()/1e6), writesPerNode*r.NodeCount,
 		r.endSeconds-r.Schedule.Fault)
 	if r.DiskSize > 0 {
 		fmt.Fprintf(r.output, "The generated tables are EMULATED, on disks of %s GB.\n", formatNumber(float64(r.DiskSize)/1e9))
@@ -250,5 +250,5 @@ func (r report) printChecks() {
 	for _, current := range r.records[string(roleOperator)] {
 		check = cmp.Or(current.Check, check)
 	}
-	fmt.Fprintln(r.output, "\nThe history:", check)
+	fmt.Fprintln(r.output, "\nThe history:", strings.TrimSpace(check))
 }
