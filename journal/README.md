@@ -139,5 +139,5 @@ The files that this index omits record bugs. Those named `row-NNN-*` carry the n
 - [long-outage](long-outage.md), [dark-site](dark-site.md): drills of outages that last minutes.
 - [full-node-benchmarks](full-node-benchmarks.md): nodes of terabytes on a small disk.
 - [separate-machines](separate-machines.md), [dark-site-on-separate-machines](dark-site-on-separate-machines.md): runs on 40 and 400 machines.
-- [main-job-on-400-machines](main-job-on-400-machines.md), [main-job-at-full-density](main-job-at-full-density.md): where the time goes, with small partitions and with 10 GB.
+- [main-job-on-400-machines](main-job-on-400-machines.md), [main-job-at-full-density](main-job-at-full-density.md): where the time goes, with small partitions and with 10 GB. [main-job-reports](main-job-reports.md) has the full tables.
 - [earlier-figures](earlier-figures.md): figures and targets of earlier builds.

@@ -60,3 +60,29 @@ e2314da2 on 40 machines, each with 36 copies of 336 MB (12 GB, in several runs),
 | Write p99 before; meanwhile, ms | 135, 171; 94, 178 | 52, 105; 106, 183 |
 
 CPU time and the disk's busy time agree within a few percent, and the times differ about as much between two runs of one kind as between the kinds. That holds at about 40 MB/s a node, where the disk is no limit. It is not shown for a saturated disk.
+
+## The hour in e2314da2
+
+**One run, with emulated tables, ended 14 minutes after the loss.** The 48 VMs have three cores each, on noisy hosts, and a tunnel on those cores carries their traffic. [The reports](main-job-reports.md) have every table.
+The four lost nodes leave 1,262 partitions with two copies and 88 with one: 59 of those on n27, and 29 on n36. 14.4 TB are missing.
+
+| Seconds from the loss | Limit | Half | 90% | Last |
+| --- | --- | --- | --- | --- |
+| Partitions with two copies are writable | 0.41: a lease and two writes | 0.57 | 0.60 | 0.64 |
+| Lone copies are writable | 1,536: n27's 590 GB over its bare 384 MB/s | 14 of 88 after 840 s | | **Extrapolated: 7,400** |
+| Three copies | 1,375: all bytes over all links | 321 of 1,350 after 840 s | | **Extrapolated: over 7,400**; 3,300 at the cluster's total rate |
+
+| The median node | Server, cores | Tunnel and kernel | Idle | Stolen | Out; in, of 294 MB/s | Disk busy | Write p50; p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 0.69 | 1.13 | 0.95 | 0.13 | 5; 5 | 35% | 39; 131 |
+| Beside a bare TCP copy of 110 MB/s | 0.54 | 1.43 | 0.72 | 0.22 | 114; 115 | 28% | 87; 319 |
+| In the rebuild | 0.96 | 1.20 | 0.50 | 0.26 | 127; 124 | 34% | 143; 334 |
+
+**The hour is lost in the tail, and the tail is one node with the wrong work.** n27 sent its lone copies at 80 MB/s, a fifth of its link. Meanwhile it received third copies at 117 MB/s, which left it 0.37 idle cores.
+Other nodes sent third copies at up to 290 MB/s. The cluster's total rate would just have met the hour. `status` estimated 3,505 s more at 840 s, which is about half of what n27 still needed.
+
+The write p99 is that of the bytes themselves: on these machines a bare copy raises it 2.4 times, so a budget of 1.5 times the idle latency cannot be held at the rate that the hour needs.
+Apart from the lone copies, 52 probes of writable partitions failed. The history of 1.0 million operations passed.
+
+With eleven runs in each partition (one run of 449 s on the same machines), n27 sent 65 MB/s, the median node received 120 MB/s with the merges' output, and the write p50 and p99 were 173 and 406 ms.
+The first garbage estimates of all 120 primaries of a node are due together, 313 s after its start. They took 27% of n27's CPU time in a profile of 10 s, outside any budget.
