@@ -142,12 +142,12 @@
   replacement: ''
   package: operator/replay
   test: TestReplayUndoesNoImportThatALostRemovalHasSkipped
-- name: batch_omits_skipped_keys_that_exceed_its_entry
-  file: kv/transaction.go
-  text: 'outcome == OutcomeRefused && run.view.ConfirmsExisting'
+- name: import_splits_a_batch_that_exceeds_its_entry
+  file: operator/bulk/import.go
+  text: 'i.AfterLoss == model.LossRecreateDeleted && count > 1'
   replacement: 'false'
-  package: operator/replay
-  test: TestImportWhoseSkippedValuesExceedAnEntry
+  package: operator/bulk
+  test: TestImportStoresEverySkippedValueAgain
 - name: string_that_replaces_an_expired_one_is_flagged
   file: kv/transaction/inheritance.go
   text: 'inheritance.Value |= model.AssignmentFollowsExpiry'
