@@ -57,3 +57,7 @@ a restore only while that holds the history.
 On real processes, one run for each row masked 56 of 400 keys. One of them was then overwritten and one deleted. Each time an alarm advised the replay, `export` had all 56, `purge` refused,
 the replay restored 54 and kept the later write and the delete, and `purge` then ended the alarms. Row 5103 had 700 ms of latency on the members' disks, and all three copies had repaired the block.
 Row 6201 had two MinIO servers.
+
+The oracle met no late copy in 300 random schedules, so `TestMaskSchedules` steers toward one: 200 of them check 106 disks and 303 records. It showed that one last write for all overlapping blocks of a deletion
+left a copy of the older table unproven for every key. The leader now decides that for each key. A review of the calls of `switchManifest` found one that bypassed the quarantine: an assembler's flush of a long archived log
+(`TestAssemblerQuarantinesItsMaskedKeysBeforeItFlushesTheArchive`).

@@ -4,7 +4,7 @@ import "slices"
 
 //msgp:vartuple Mask LastWrite
 
-// LastWrite is a position after which no entry through a deletion's checkpoint has written a key that it masks in File.
+// LastWrite is a position after which no entry through a deletion's checkpoint has written a key that it masks in File, and in no newer file.
 type LastWrite struct {
 	File     FileID
 	Position Position

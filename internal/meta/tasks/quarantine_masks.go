@@ -66,20 +66,37 @@ func (p *Poller) pollMaskedPage(request *api.Request, done func(api.QuarantinePa
 	})
 }
 
+// maskedKeys is the keys that one mask has made absent. set is nil if the deletion lacks it.
+type maskedKeys struct {
+	ranges model.KeyRangeSet
+	set    *model.DeletedKeySet
+}
+
+func newMaskedKeys(stored *model.Deletion, mask *model.Mask) maskedKeys {
+	return maskedKeys{model.JoinBlockKeys(mask.Blocks), stored.FindKeySet(mask.GetFile())}
+}
+
+func (k maskedKeys) mayContainKey(key []byte) bool {
+	return k.ranges.Contains(key) && (k.set == nil || table.IsKeyDeleted(k.set, key))
+}
+
 // markMaskedWrites sets the Masking of writes, which describe reply.Entries.
 func markMaskedWrites(writes []api.QuarantinedWrite, reply *wire.TaskReply, partition *metastate.Partition, stored *model.Deletion, mask *model.Mask) {
-	ranges, keys := model.JoinBlockKeys(mask.Blocks), stored.FindKeySet(mask.GetFile())
-	// Without a last write, another block of the key may be the newer one.
-	var ambiguous model.KeyRangeSet
-	if mask.LastWrite.Decree == 0 {
-		ambiguous = model.JoinBlockKeys(slices.DeleteFunc(slices.Clone(stored.Blocks), func(block model.LostBlock) bool { return block.File == mask.GetFile() }))
+	own := newMaskedKeys(stored, mask)
+	// A block of a newer file may have a later write of the key. The pages of that mask then decide it.
+	var newer []maskedKeys
+	for _, other := range stored.ListMasks() {
+		if other.GetFile() != mask.GetFile() && (other.LastWrite.Decree == 0 || other.LastWrite.Decree > reply.LastWrite) {
+			newer = append(newer, newMaskedKeys(stored, &other))
+		}
 	}
 	for index := range reply.Entries {
 		record := &reply.Entries[index]
 		for _, operation := range record.Operations() {
 			switch key := operation.Key; {
-			case !ranges.Contains(key) || keys != nil && !table.IsKeyDeleted(keys, key):
-			case keys == nil || model.KeyRangeSet(keys.UndecidedRanges).Contains(key) || ambiguous.Contains(key) ||
+			case !own.mayContainKey(key):
+			case own.set == nil || model.KeyRangeSet(own.set.UndecidedRanges).Contains(key) ||
+				slices.ContainsFunc(newer, func(other maskedKeys) bool { return other.mayContainKey(key) }) ||
 				cmp.Or(record.Decree, reply.LastWrite+1) > reply.LastWrite || model.ContainsDecree(partition.Record.LostEntries, record.Decree):
 				writes[index].Masking = api.MaskingUnproven
 			default:

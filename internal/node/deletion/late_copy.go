@@ -114,29 +114,23 @@ func (c *LateCopy) ReadPage(env *component.Shared, partition model.PartitionID, 
 	})
 }
 
-// findLastWrites returns model.Deletion.LastWrites for a deletion of blocks from manifest. A lost block or a gap above a block
-// may hide a later write or delete of the same key, so its position counts too.
+// findLastWrites returns model.Deletion.LastWrites for a deletion of blocks from manifest. A gap above a block may hide a later write
+// or delete of the same key, so its position counts too.
 func findLastWrites(manifest *model.Manifest, blocks []model.LostBlock) (lastWrites []model.LastWrite) {
-	positions := map[model.FileID]model.Position{}
-	notePosition := func(file model.FileID, through model.Position) {
-		positions[file] = getLaterPosition(positions[file], cmp.Or(through, manifest.Position))
-	}
-	layers := slices.Clone(blocks)
-	for index := range manifest.Files {
-		notePosition(manifest.Files[index].ID, manifest.Files[index].Through)
-	}
-	for index := range manifest.Gaps {
-		notePosition(manifest.Gaps[index].Lost.File, manifest.Gaps[index].Through)
-		layers = append(layers, manifest.Gaps[index].Lost)
-	}
 	for _, mask := range (&model.Deletion{Blocks: blocks}).ListMasks() {
-		last, keys := cmp.Or(positions[mask.GetFile()], manifest.Position), model.JoinBlockKeys(mask.Blocks)
-		for _, layer := range layers {
-			if keys.Overlaps(layer.Keys) {
-				last = getLaterPosition(last, positions[layer.File])
+		var last model.Position
+		for index := range manifest.Files {
+			if file := &manifest.Files[index]; file.ID == mask.GetFile() {
+				last = cmp.Or(file.Through, manifest.Position)
 			}
 		}
-		lastWrites = append(lastWrites, model.LastWrite{File: mask.GetFile(), Position: last})
+		keys := model.JoinBlockKeys(mask.Blocks)
+		for index := range manifest.Gaps {
+			if gap := &manifest.Gaps[index]; keys.Overlaps(gap.Lost.Keys) {
+				last = getLaterPosition(last, cmp.Or(gap.Through, manifest.Position))
+			}
+		}
+		lastWrites = append(lastWrites, model.LastWrite{File: mask.GetFile(), Position: cmp.Or(last, manifest.Position)})
 	}
 	return lastWrites
 }

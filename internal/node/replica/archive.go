@@ -178,6 +178,9 @@ func (r *Replica) flushRestoredEntries() {
 			return // The next tick tries again.
 		}
 		if r.log.manifest == base && restored.log.getPrefixPosition(restored.log.countThrough(end)) == manifest.Position {
+			if !r.installer.IsNewCopy() && len(request.Accepted)+len(request.Missed) > 0 { // The archive may lack the keys of its own tables.
+				r.maybeQuarantineReplacedData(&r.log, manifest, min(end, r.GetLastDecree()))
+			}
 			r.switchManifest(manifest)
 			restored.log.setManifest(manifest)
 			r.installer.ApplyInstalls()

@@ -22,6 +22,7 @@ func (r *replayOutput) printMissingWrites(o operation, itemsByPartition map[mode
 	if err != nil {
 		return err
 	}
+	omitSuppliedBlocks(events, r.maskedKeys)
 	for _, write := range listMissingWrites(events, itemsByPartition, r.replayedKeys) {
 		r.summary.Missing[write.Outcome]++
 		if err := r.printRow(write); err != nil {
@@ -29,6 +30,24 @@ func (r *replayOutput) printMissingWrites(o operation, itemsByPartition map[mode
 		}
 	}
 	return nil
+}
+
+// omitSuppliedBlocks removes each block that has one of maskedKeys from the reports of events.
+func omitSuppliedBlocks(events *api.EventPage, maskedKeys []partitionKey) {
+	keysByPartition := map[model.PartitionID][]string{}
+	for _, masked := range maskedKeys {
+		keysByPartition[masked.partition] = append(keysByPartition[masked.partition], masked.key)
+	}
+	for _, keys := range keysByPartition {
+		slices.Sort(keys)
+	}
+	for _, approval := range events.Approvals {
+		keys := keysByPartition[approval.Partition]
+		approval.Loss.KeyRanges = slices.DeleteFunc(approval.Loss.KeyRanges, func(block api.KeyRange) bool {
+			index, _ := slices.BinarySearch(keys, string(block.Start))
+			return index < len(keys) && api.ContainsKey([]api.KeyRange{block}, []byte(keys[index]))
+		})
+	}
 }
 
 // listMissingWrites returns a row for each reported key outside replayedKeys, for each lost block, and for each report that may have lost

@@ -87,3 +87,10 @@ func TestListOfLostWritesHasPartitionsWithoutTheirReports(t *testing.T) {
 	events := &api.EventPage{MissingReports: []api.MissingReports{{Partition: 7, LastDecree: 9}}}
 	require.Equal(t, []replayedWrite{{7, replay.Result{Outcome: replay.OutcomeKeysUnknown}}}, listMissingWrites(events, nil, nil))
 }
+
+func TestBlockWithAReplayedKeyIsNotMissing(t *testing.T) {
+	supplied, other := api.KeyRange{Start: api.Text("b"), End: api.Text("d")}, api.KeyRange{Start: api.Text("e"), End: api.Text("g")}
+	events := &api.EventPage{Approvals: []api.Approval{{Partition: 1, Event: api.Event{Loss: &api.Loss{KeyRanges: []api.KeyRange{supplied, other}}}}}}
+	omitSuppliedBlocks(events, []partitionKey{{1, "h"}, {1, "c"}, {2, "f"}})
+	require.Equal(t, []api.KeyRange{other}, events.Approvals[0].Loss.KeyRanges)
+}

@@ -56,6 +56,8 @@ type replayOutput struct {
 	table *csv.Writer
 	// replayedKeys has the keys of the printed writes.
 	replayedKeys map[partitionKey]bool
+	// maskedKeys has those of them with replay.Result.IsMasked.
+	maskedKeys []partitionKey
 }
 
 func newReplayOutput(command *cobra.Command, summary replaySummary, isCSV bool) *replayOutput {
@@ -78,6 +80,9 @@ func (r *replayOutput) printWrite(write replayedWrite) error {
 	r.summary.addResult(write.Result)
 	for _, key := range write.ListKeys() {
 		r.replayedKeys[partitionKey{write.Partition, string(key)}] = true
+	}
+	if write.IsMasked {
+		r.maskedKeys = append(r.maskedKeys, partitionKey{write.Partition, string(write.Key)})
 	}
 	return r.printRow(write)
 }

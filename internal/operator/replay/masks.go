@@ -149,6 +149,7 @@ func (r *lossReplay) newMaskedTransaction(key *maskedKey) *lostTransaction {
 	replay := &model.Replay{Decree: record.TableDecree, Since: key.through}
 	t := &lostTransaction{request: model.Transaction{Protocol: 2, Replay: replay}, keys: []api.Text{record.Key}}
 	t.Operation, t.order.Decree, t.isCommitted, t.loss = record.Operation, record.TableDecree, true, &api.Loss{}
+	t.isMasked = key.masking == api.MaskingProven
 	if record.Operation == api.OperationCollection {
 		if record.Masking == "" { // The partition has kept the header, or a later one.
 			replay.Since = record.TableDecree

@@ -290,3 +290,28 @@ func TestReplayRestoresAMaskedCollection(t *testing.T) {
 		require.Equal(s.t, replay.OutcomePresent, s.replayQuarantine()[key])
 	})
 }
+
+// c assembles the partition from a long archived log, and applies the deletion in a flush of its own.
+func TestAssemblerQuarantinesItsMaskedKeysBeforeItFlushesTheArchive(t *testing.T) {
+	runScript(t, sim.Options{Configure: configureDonor}, func(s *scenario) {
+		require.NoError(s.t, s.SetSettings("memory_table_size=1MiB"))
+		writes := s.writeTable(100)
+		require.NoError(s.t, s.SyncArchive())
+		s.dropReplica(s.c)
+		s.setStoreFate(sim.StoreFails, 0, selectAllRequests)
+		s.loseBlock(0)
+		s.approveAndDelete()
+		s.Store.Filter = nil
+		later := s.writeKeys(600)
+		s.waitUntilRestorable(later[len(later)-1])
+		s.cutPower(s.a, s.b)
+		s.setStoreFate(sim.StoreFails, 0, isTableRead)
+		s.startNodes(s.c)
+		s.Run(observationPeriod)
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.pollUntil(time.Minute, "c has applied the deletion", func() bool { return s.c.GetReplica(0).GetManifest().DeletionSequence == 1 })
+		items := s.listItemsOf(s.c)
+		require.Len(s.t, items, 1)
+		require.Equal(s.t, writes[len(writes)-1].Response.Decree, items[0].CheckpointDecree)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
@@ -14,6 +15,8 @@ import (
 
 // An approval destroys nothing that a later copy could supply, and a replay returns no older value. So each disk that had the keys
 // of a block when their deletion was requested ends with an item that proves them, and each proven record is its key's newest.
+
+const retirementTimeout = 2 * time.Minute
 
 // lateCopy is a disk that could supply an approved block when its deletion was requested.
 type lateCopy struct {
@@ -64,24 +67,31 @@ func (s *schedule) checkMasks() error {
 	if !slices.ContainsFunc(s.GetState().Partitions, func(partition metastate.Partition) bool { return len(partition.Record.Deletions) > 0 }) {
 		return nil
 	}
+	// A former copy keeps its data until it is retired.
+	s.RunUntil(retirementTimeout, func() bool {
+		return !slices.ContainsFunc(s.lateCopies, func(late lateCopy) bool {
+			r := late.node.GetReplica(late.partition)
+			return r != nil && r.GetLastDecree() > 0 && r.GetManifest().DeletionSequence < min(late.sequence, s.GetRecord(late.partition).GetNextDeletionSequence()-1)
+		})
+	})
 	list, err := RunCommand(s.Cluster, (*meta.Leader).ListQuarantine)
 	if err != nil {
 		return err
 	}
-	type reachedMask struct {
+	type suppliedMask struct {
 		node      string
 		partition model.PartitionID
 		api.Mask
 	}
-	var reached []reachedMask
+	var supplied []suppliedMask
 	for _, item := range list.Items {
 		for cursor := []byte{wire.CursorMasks}; len(cursor) > 0; {
 			page, err := (&ReplayTarget{Cluster: s.Cluster}).GetQuarantinePage(context.Background(), item.Node, item.Name, cursor)
 			if err != nil {
 				return fmt.Errorf("read the masked keys of %s on %s: %w", item.Name, item.Node, err)
 			}
-			if cursor = page.Cursor; page.Mask != nil && page.Mask.IsReached {
-				reached = append(reached, reachedMask{item.Node, item.Partition, *page.Mask})
+			if cursor = page.Cursor; page.Mask != nil && (page.Mask.IsReached || len(page.Writes) > 0) {
+				supplied = append(supplied, suppliedMask{item.Node, item.Partition, *page.Mask})
 			}
 			if err := s.checkProvenRecords(item.Partition, page); err != nil {
 				return fmt.Errorf("%s on %s: %w", item.Name, item.Node, err)
@@ -95,8 +105,10 @@ func (s *schedule) checkMasks() error {
 			continue
 		}
 		s.Coverage["checked late copy"]++
-		if !slices.ContainsFunc(reached, func(mask reachedMask) bool {
-			return mask.node == name && mask.partition == late.partition && mask.Sequence == late.sequence && mask.Index == index
+		// A gap above the block may hide later writes, which the disk need not have.
+		mustReach := stored.ListMasks()[index].LastWrite == s.checker.partitions[late.partition].tables[late.block.File].Through
+		if !slices.ContainsFunc(supplied, func(mask suppliedMask) bool {
+			return mask.node == name && mask.partition == late.partition && mask.Sequence == late.sequence && mask.Index == index && (mask.IsReached || !mustReach)
 		}) {
 			return fmt.Errorf("%s had the keys of block %d of table %s of partition %d, and no item of its quarantine proves them",
 				name, late.block.Block, late.block.File.FormatName(), late.partition)

@@ -1,7 +1,7 @@
 - name: mask_spares_keys_with_a_record
   file: meta/tasks/quarantine_masks.go
-  text: 'keys != nil && !table.IsKeyDeleted(keys, key)'
-  replacement: 'keys != nil && false && table.IsKeyDeleted(keys, key)'
+  text: 'k.set == nil || table.IsKeyDeleted(k.set, key)'
+  replacement: 'true || table.IsKeyDeleted(k.set, key)'
   package: testing/incident
   test: TestReplayRestoresNoKeyThatWasDeletedBeforeTheApproval
 - name: late_copy_must_reach_the_last_write
@@ -10,9 +10,9 @@
   replacement: 'case false:'
   package: testing/incident
   test: TestReplayWithholdsTheValuesOfAStaleCopy
-- name: last_write_covers_the_layers_above
+- name: last_write_covers_the_gaps_above
   file: node/deletion/late_copy.go
-  text: 'last = getLaterPosition(last, positions[layer.File])'
+  text: 'last = getLaterPosition(last, cmp.Or(gap.Through, manifest.Position))'
   replacement: ''
   package: testing/incident
   test: TestReplayRestoresNoValueBelowAnotherMask
@@ -40,3 +40,15 @@
   replacement: 'if true || slices.ContainsFunc(archived.Records, isMasked) {'
   package: testing/incident
   test: TestArchiveSuppliesTheKeysThatAPrimaryWithAnotherStoreHasMasked
+- name: newer_mask_decides_a_shared_key
+  file: meta/tasks/quarantine_masks.go
+  text: 'newer = append(newer, newMaskedKeys(stored, &other))'
+  replacement: ''
+  package: testing/incident
+  test: TestReplayRestoresNoValueBelowAnotherMask
+- name: restore_flush_quarantines_masked_keys
+  file: node/replica/archive.go
+  text: 'r.maybeQuarantineReplacedData(&r.log, manifest, min(end, r.GetLastDecree()))'
+  replacement: ''
+  package: testing/incident
+  test: TestAssemblerQuarantinesItsMaskedKeysBeforeItFlushesTheArchive
