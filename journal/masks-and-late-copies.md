@@ -61,3 +61,6 @@ Row 6201 had two MinIO servers.
 The oracle met no late copy in 300 random schedules, so `TestMaskSchedules` steers toward one: 200 of them check 106 disks and 303 records. It showed that one last write for all overlapping blocks of a deletion
 left a copy of the older table unproven for every key. The leader now decides that for each key. A review of the calls of `switchManifest` found one that bypassed the quarantine: an assembler's flush of a long archived log
 (`TestAssemblerQuarantinesItsMaskedKeysBeforeItFlushesTheArchive`).
+
+`TestCopyThatCompletesTheQuorumRepairsAnApprovedBlock` failed in 3 of 12 seeds, also before this change: the last repair and the last round of salvage attempts waited for a node that was down, so the deletion took 1.2 to 4.2 s,
+by the phase of the periodic repair. Both now skip such nodes. Skipping them in the salvage alone changed nothing.

@@ -121,7 +121,7 @@ func (a *Applier) advancePhase() bool {
 		return false // The leader would postpone the deletion, and the node that completes its quorum may have the blocks.
 	case a.phase == phaseIdle:
 		a.phase = phaseRepairing
-		a.env.Tables.RetryLostBlocks(a.partition, a.replica.GetManifest(), func() {
+		a.env.Tables.RetryLostBlocks(a.partition, a.replica.GetManifest(), a.env.DownNodes, func() {
 			a.phase, a.check = phaseRepaired, &archiveCheck{blocks: approved}
 			if !a.checkpoints.IsStopped() {
 				a.salvager.StartRound()

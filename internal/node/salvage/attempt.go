@@ -43,10 +43,18 @@ func (s *Salvager) startAttempt() {
 	s.phase, s.attempts, s.roundEnd, s.deadline = phaseIdle, nil, s.env.Now(), s.env.Now()+s.interval
 }
 
+// isDonorSkipped reports whether the running attempt would delay a deletion for a node that is down.
+func (s *Salvager) isDonorSkipped() bool {
+	donor := s.attempts[0].donor
+	return s.approvals.AwaitsLastRound() && donor != model.ArchiveNode && !s.env.IsRunning(s.replica.GetRecord(), donor)
+}
+
 func (s *Salvager) askDonor() {
 	attempt, donor := s.attempts[0], s.archive
 	s.phase, s.deadline = phaseAsking, s.env.Now()+s.getTimeout()
 	switch {
+	case s.isDonorSkipped():
+		s.endAttempt()
 	case attempt.donor != model.ArchiveNode:
 		s.requestID = cmp.Or(s.requestID, uint64(s.env.GetWallTime())) + 1 // An earlier role has used lower ones.
 		s.replica.RequestSalvageEntries(attempt.donor, wire.EntryRequest{

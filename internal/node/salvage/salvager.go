@@ -195,5 +195,7 @@ func (s *Salvager) StartRound() {
 	}
 	if s.phase == phaseIdle {
 		s.startAttempt()
+	} else if s.phase == phaseAsking && s.isDonorSkipped() {
+		s.endAttempt()
 	}
 }

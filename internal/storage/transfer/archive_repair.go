@@ -49,7 +49,7 @@ func (m *Manager) RepairFromArchive(partition model.PartitionID, manifest *model
 	m.RunLater(func() {
 		m.continueArchiveRepair(repair, func() {
 			if repair.hasWritten {
-				m.RetryLostBlocks(partition, manifest, func() { done(repair.err) }) // It finds the written blocks intact.
+				m.RetryLostBlocks(partition, manifest, nil, func() { done(repair.err) }) // It finds the written blocks intact.
 			} else {
 				done(repair.err)
 			}

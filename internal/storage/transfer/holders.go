@@ -36,6 +36,8 @@ type holder struct {
 	probing        bool
 	firstProbeTime time.Duration
 	nextProbeTime  time.Duration
+	// isSkipped is set while Manager.skippedHolders has the node.
+	isSkipped bool
 }
 
 func (p *pull) findHolder(node model.NodeID) *holder {
@@ -86,6 +88,7 @@ func (m *Manager) probeHolders(p *pull, now time.Duration, includeAbsent bool) {
 		}
 	}
 	for _, h := range p.holders {
+		h.isSkipped = !p.persistent && slices.Contains(m.skippedHolders[p.partition], h.node)
 		mayChange := includeAbsent && h.presence == wire.FileAbsent || p.urgency.isRebuild() && h.presence != wire.FileComplete
 		if h.answered && !mayChange || now < h.nextProbeTime || p.hasAbandoned(h) {
 			continue
@@ -127,7 +130,7 @@ func (p *pull) checkSilence(now time.Duration) bool {
 		timeout = urgentSilenceTimeout
 	}
 	for _, h := range p.holders {
-		isAwaited := !h.answered && !p.hasAbandoned(h)
+		isAwaited := !h.answered && !h.isSkipped && !p.hasAbandoned(h)
 		if isAwaited && (!h.probing || now-max(h.firstProbeTime, h.peer.lastReplyTime) < timeout) {
 			return false
 		}

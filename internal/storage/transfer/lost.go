@@ -202,12 +202,17 @@ func (m *Manager) retryLostFile(f *LostFile, done func()) {
 	})
 }
 
-// RetryLostBlocks tries once more to repair the lost blocks of manifest's files.
-func (m *Manager) RetryLostBlocks(partition model.PartitionID, manifest *model.Manifest, done func()) {
+// RetryLostBlocks tries once more to repair the lost blocks of manifest's files. Until done, no repair of partition waits for downNodes.
+func (m *Manager) RetryLostBlocks(partition model.PartitionID, manifest *model.Manifest, downNodes []model.NodeID, done func()) {
+	if m.skippedHolders == nil {
+		m.skippedHolders = map[model.PartitionID][]model.NodeID{}
+	}
+	m.skippedHolders[partition] = downNodes
 	runningCount := 1
 	finish := func() {
 		runningCount--
 		if runningCount == 0 {
+			delete(m.skippedHolders, partition)
 			done()
 		}
 	}

@@ -75,9 +75,11 @@ type Manager struct {
 	fileFetches map[table.FileKey]*fileFetch
 	// repairWaiters has an entry for each block that is being repaired.
 	repairWaiters map[blockKey][]func(error)
-	lostFiles     map[table.FileKey]*LostFile
-	access        accessState
-	donations     []model.Donation
+	// skippedHolders has the downNodes of each running RetryLostBlocks.
+	skippedHolders map[model.PartitionID][]model.NodeID
+	lostFiles      map[table.FileKey]*LostFile
+	access         accessState
+	donations      []model.Donation
 
 	// FindArchive returns the archive that may hold a partition's data, or nil.
 	FindArchive func(model.PartitionID) *archive.Archive
