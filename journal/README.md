@@ -9,6 +9,7 @@ The files that this index omits record bugs. Those named `row-NNN-*` carry the n
 - [exactly-once-writes](exactly-once-writes.md): each attempt carries a ballot and a short deadline, so a later server can prove its absence.
 - [lease-length](lease-length.md): the length of a stall against false verdicts on busy nodes.
 - [node-health](node-health.md): nodes observe partial failures, and the metadata leader gives one verdict.
+- [disk-stalls](disk-stalls.md): one long stall under load blames its disk.
 - [boot-clock](boot-clock.md): leases count the time for which a host is suspended.
 - [catch-up](catch-up.md): a primary protects its tables from merges while a copy is outside the write set.
 - [write-admission](write-admission.md): a write is admitted only if it can commit within its own timeout.
@@ -65,6 +66,9 @@ The files that this index omits record bugs. Those named `row-NNN-*` carry the n
 ## Storage
 
 - [log-layout](log-layout.md), [log-catalog](log-catalog.md): self-describing sectors, and a mirrored list of the log's files.
+- [commit-pipeline](commit-pipeline.md): one owner for the watermarks of the log.
+- [replay-of-covered-entries](replay-of-covered-entries.md): a start decodes only the entries that no checkpoint covers.
+- [torn-sectors](torn-sectors.md): stamps tell a tear at 512 bytes from damage.
 - [one-sync-commit](one-sync-commit.md): checksummed blanks let a frame and its copy share one sync.
 - [sync-pacing](sync-pacing.md): the rate of log syncs against CPU time and latency.
 - [page-cache](page-cache.md): failed syncs and bad sectors, with one recovery for the kernel and its model.
@@ -94,6 +98,7 @@ The files that this index omits record bugs. Those named `row-NNN-*` carry the n
 ## Requests and clients
 
 - [request-path](request-path.md): one goroutine polls the sockets, runs the node and starts the group commit.
+- [write-batching](write-batching.md): a batch interval that follows the load, and one connection for two nodes.
 - [write-path](write-path.md), [write-latency](write-latency.md): the CPU time and the latency of a write.
 - [commit-cycle](commit-cycle.md), [cycle-period](cycle-period.md): batching under a budget of packets.
 - [overload](overload.md): goodput beyond the peak.

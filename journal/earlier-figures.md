@@ -476,3 +476,19 @@ Of 42 such VMs with 7 GB each, 14 were lost beside 30,000 operations/s. In one r
 after 30 s, and had three copies after 48 s.
 
 To copy 120 TB in an hour, each of 400 nodes needs 83 MB/s, or each of 200 needs 167. On these machines neither fits the latency budget, probably because of the tunnels' cost for each packet.
+
+## Write path before batching
+
+`bench/requests.sh NODES RATE 3 -read-share 0.1`, three alternating runs.
+
+| Nodes; operations/s; client | Version | Write p50, ms | Write p99, ms | Read p50, ms | CPU time of all nodes, µs |
+| --- | --- | --- | --- | --- | --- |
+| 3; 7,700; Go | 56ceeca | 3.5 (3.5-10.7) | 6.1 (5.6-32) | 0.53 (0.52-1.6) | 461 (349-462) |
+| | f73fef31 | 3.5 (3.4-3.9) | 8.1 (7.6-9.3) | 0.47 (0.45-0.51) | 349 (338-349) |
+| 24; 60,000; Go | 56ceeca | 22 (22-47) | 48 (45-84) | 4.3 (4.2-5.9) | 135 (134-154) |
+| | f73fef31 | 13 (13-19) | 22 (22-35) | 0.63 (0.62-0.98) | 275 (258-279) |
+| 24; 60,000; go-redis's cluster client | 56ceeca | 53 (50-83) | 104 (95-173) | 6.0 (5.6-8.0) | 243 (238-257) |
+| | f73fef31 | 32 (31-36) | 60 (54-62) | 2.0 (1.9-2.2) | 288 (288-294) |
+
+On 24 nodes, latencies are lower than those of 56ceeca, but a Go client's operation takes twice the CPU time. On three nodes the write p99 is a third higher. The host withheld cores from the slowest run of each program.
+With `mark_holders=0`, the write p50 on three nodes was 1.9 (1.8-2.0) ms at bcd4d85d.
