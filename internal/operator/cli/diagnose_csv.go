@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
+	"github.com/pinecrest-freight/salvor/internal/meta/recovery"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/triage"
 )
@@ -60,8 +61,14 @@ func printReportTable(o operation) error {
 
 func formatReportRow(partition *api.PartitionDiagnosis, suggest suggester) []string {
 	loss := partition.Loss
-	var seconds, command string
-	if duration, isKnown := triage.GetLikelyDuration(loss); isKnown {
+	var likelyCount, seconds, command string
+	count, hasCount := triage.CountLikelyWrites(loss)
+	if hasCount {
+		likelyCount = fmt.Sprint(count)
+	}
+	// Without an estimate of its end, the window of an unbounded loss lasts as long as the outage.
+	hasEnd := loss.LastDecreeSource != recovery.SourceDecreeLimit || loss.LikelyToTime.Before(loss.ToTime)
+	if duration, isKnown := triage.GetLikelyDuration(loss); isKnown && hasCount && hasEnd {
 		seconds = fmt.Sprintf("%.1f", max(0, duration.Seconds()))
 	}
 	if loss.Token != "" {
@@ -73,7 +80,7 @@ func formatReportRow(partition *api.PartitionDiagnosis, suggest suggester) []str
 	}
 	return []string{
 		fmt.Sprint(partition.ID), triage.ClassifyLoss(loss, partition.Survivors).String(), fmt.Sprint(loss.CountDecrees(loss.CommittedThrough)),
-		fmt.Sprint(loss.CountDecrees(loss.LikelyLastDecree)), fmt.Sprint(loss.CountDecrees(loss.LastDecree)), seconds,
+		likelyCount, fmt.Sprint(loss.CountDecrees(loss.LastDecree)), seconds,
 		fmt.Sprint(len(loss.KeyRanges)), fmt.Sprint(loss.FirstDecree), fmt.Sprint(loss.LastDecree),
 		formatTimeCell(loss.FromTime), formatTimeCell(loss.LikelyToTime), formatTimeCell(loss.ToTime),
 		triage.FormatTextCell(api.Text(strings.Join(partition.WaitingFor, " "))), partition.Verdict,

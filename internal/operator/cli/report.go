@@ -117,7 +117,11 @@ func (r *incidentReport) printSummary(output io.Writer) {
 	printTotals := func(title string, totals triage.ImpactTotals) {
 		fmt.Fprintf(output, "%s:\n\n", title)
 		printMarkdownTable(output, "Impact | Reports | Certainly lost writes | Likely lost writes | Lost blocks", totals, func(total triage.ImpactTotal) string {
-			return fmt.Sprintf("%s | %d | %d | %d | %d", total.Impact, total.ReportCount, total.CertainCount, total.LikelyCount, total.BlockCount)
+			likely := fmt.Sprint(total.LikelyCount)
+			if total.UnknownCount > 0 {
+				likely += fmt.Sprintf(", and %d unknown", total.UnknownCount)
+			}
+			return fmt.Sprintf("%s | %d | %d | %s | %d", total.Impact, total.ReportCount, total.CertainCount, likely, total.BlockCount)
 		})
 	}
 	printTotals("Approved losses, before any replay", approved)
@@ -165,8 +169,8 @@ func (r *incidentReport) printApprovals(output io.Writer) {
 		return triage.CompareLosses(a.Loss, a.Evidence, b.Loss, b.Evidence)
 	})
 	printMarkdownTable(output, "Partition | Approved | Impact | Likely lost writes | Lost blocks", ranked, func(approval api.Approval) string {
-		return fmt.Sprintf("%d | %s | %s | %d | %d", approval.Partition, triage.FormatTime(approval.Time),
-			triage.ClassifyLoss(approval.Loss, approval.Evidence), approval.Loss.CountDecrees(approval.Loss.LikelyLastDecree), len(approval.Loss.KeyRanges))
+		return fmt.Sprintf("%d | %s | %s | %s | %d", approval.Partition, triage.FormatTime(approval.Time),
+			triage.ClassifyLoss(approval.Loss, approval.Evidence), triage.FormatLikelyWrites(approval.Loss), len(approval.Loss.KeyRanges))
 	})
 	for _, approval := range ranked[:min(len(ranked), maxDetailedApprovals)] {
 		fmt.Fprintf(output, "\n### Partition %d\n\n```text\n", approval.Partition)

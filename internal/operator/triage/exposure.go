@@ -42,7 +42,11 @@ func estimateExposure(partition *api.PartitionDiagnosis) (exposure Exposure) {
 		exposure.OnlyCopyCount = 1
 	}
 	if impact < ImpactLikelyNone {
-		exposure.WriteCount = loss.CountDecrees(loss.LikelyLastDecree) + keysPerLostBlock*int64(len(loss.KeyRanges))
+		count, isKnown := CountLikelyWrites(loss)
+		if !isKnown {
+			count = minTraffic
+		}
+		exposure.WriteCount = count + keysPerLostBlock*int64(len(loss.KeyRanges))
 	}
 	return exposure
 }

@@ -3,6 +3,7 @@ package triage
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
@@ -47,6 +48,23 @@ func GetLikelyDuration(loss *api.Loss) (time.Duration, bool) {
 	return loss.LikelyToTime.Sub(loss.FromTime), loss.LastDecree != 0 && loss.FromTime.Unix() > 0 && loss.LikelyToTime.Unix() > 0
 }
 
+// CountLikelyWrites returns the estimate of the lost writes. Without a decree limit, as in a provisional report of a partition without
+// a record, there is none, and count is 0.
+func CountLikelyWrites(loss *api.Loss) (count int64, isKnown bool) {
+	if count = loss.CountDecrees(loss.LikelyLastDecree); count >= minRebuiltDecreeCount {
+		return 0, false
+	}
+	return count, true
+}
+
+// FormatLikelyWrites returns the result of CountLikelyWrites, or "unknown".
+func FormatLikelyWrites(loss *api.Loss) string {
+	if count, isKnown := CountLikelyWrites(loss); isKnown {
+		return strconv.FormatInt(count, 10)
+	}
+	return "unknown"
+}
+
 // ClassifyLoss returns the impact of an approval of loss.
 func ClassifyLoss(loss *api.Loss, survivors []api.Survivor) Impact {
 	isLikelyEmpty := loss.Ballot != 0 && loss.CountDecrees(loss.LikelyLastDecree) == 0
@@ -85,7 +103,7 @@ func RankReports(diagnosis *api.Diagnosis) []api.PartitionDiagnosis {
 	return ranked
 }
 
-// CompareLosses orders the worse loss first.
+// CompareLosses orders the worse loss first. One without an estimate precedes the others of its impact.
 func CompareLosses(a *api.Loss, survivorsOfA []api.Survivor, b *api.Loss, survivorsOfB []api.Survivor) int {
 	return cmp.Or(cmp.Compare(ClassifyLoss(a, survivorsOfA), ClassifyLoss(b, survivorsOfB)), len(b.KeyRanges)-len(a.KeyRanges),
 		cmp.Compare(b.CountDecrees(b.LikelyLastDecree), a.CountDecrees(a.LikelyLastDecree)))
@@ -97,7 +115,9 @@ type ImpactTotal struct {
 	ReportCount  int    `json:"reports"`
 	CertainCount int64  `json:"certainly_lost"`
 	LikelyCount  int64  `json:"likely_lost"`
-	BlockCount   int    `json:"lost_blocks"`
+	// UnknownCount counts the reports without an estimate, which LikelyCount omits.
+	UnknownCount int `json:"reports_without_estimate,omitempty"`
+	BlockCount   int `json:"lost_blocks"`
 }
 
 // ImpactTotals has one element for each impact that occurs, worst first.
@@ -112,6 +132,9 @@ func (t *ImpactTotals) AddLoss(loss *api.Loss, impact Impact) {
 	total := &(*t)[index]
 	total.ReportCount++
 	total.CertainCount += loss.CountDecrees(loss.CommittedThrough)
-	total.LikelyCount += loss.CountDecrees(loss.LikelyLastDecree)
+	count, isKnown := CountLikelyWrites(loss)
+	if total.LikelyCount += count; !isKnown {
+		total.UnknownCount++
+	}
 	total.BlockCount += len(loss.KeyRanges)
 }

@@ -78,6 +78,9 @@ func explainCertainLoss(loss *api.Loss) string {
 }
 
 func explainLikelyEnd(loss *api.Loss) string {
+	if _, isKnown := CountLikelyWrites(loss); !isKnown {
+		return "unknown"
+	}
 	text := fmt.Sprintf("decree %d, which loses %d", loss.LikelyLastDecree, loss.CountDecrees(loss.LikelyLastDecree))
 	if loss.LastDecreeSource != recovery.SourceDecreeLimit {
 		return text

@@ -21,10 +21,11 @@ type explainedSummary struct {
 }
 
 type rankedReport struct {
-	ID          model.PartitionID `json:"id"`
-	Impact      triage.Impact     `json:"impact"`
-	LikelyCount int64             `json:"likely_lost"`
-	Advice      string            `json:"advice"`
+	ID     model.PartitionID `json:"id"`
+	Impact triage.Impact     `json:"impact"`
+	// LikelyCount is nil without an estimate.
+	LikelyCount *int64 `json:"likely_lost"`
+	Advice      string `json:"advice"`
 }
 
 func getTriage(ctx context.Context, watcher observer.Observer) (*explainedSummary, error) {
@@ -40,8 +41,11 @@ func getTriage(ctx context.Context, watcher observer.Observer) (*explainedSummar
 	for index, partition := range triage.RankReports(result.Diagnosis) {
 		loss, impact := partition.Loss, triage.ClassifyLoss(partition.Loss, partition.Survivors)
 		if summary.Impacts.AddLoss(loss, impact); index < maxRankedReportCount {
-			summary.Reports = append(summary.Reports,
-				rankedReport{partition.ID, impact, loss.CountDecrees(loss.LikelyLastDecree), triage.AdviseOnApproval(&partition)})
+			report := rankedReport{ID: partition.ID, Impact: impact, Advice: triage.AdviseOnApproval(&partition)}
+			if count, isKnown := triage.CountLikelyWrites(loss); isKnown {
+				report.LikelyCount = &count
+			}
+			summary.Reports = append(summary.Reports, report)
 		}
 	}
 	return summary, nil

@@ -4,8 +4,8 @@ import { createCode, createElement, createParagraph, createTable, formatCount } 
 
 /**
  * @typedef {{name: string, total: number, only_copies: number, saves_writes: number}} Step
- * @typedef {{impact: string, reports: number, likely_lost: number, lost_blocks: number}} ImpactTotal
- * @typedef {{id: number, impact: string, likely_lost: number, advice: string}} RankedReport
+ * @typedef {{impact: string, reports: number, likely_lost: number, reports_without_estimate?: number, lost_blocks: number}} ImpactTotal
+ * @typedef {{id: number, impact: string, likely_lost: number | null, advice: string}} RankedReport
  * @typedef {{cause: string, verdict: string, description: string, count: number, example: number}} Cause
  * @typedef {{causes: Cause[], power_on_racks: Step[], power_on_nodes: Step[], unprovable: number, unresponsive: string[] | null,
  *   provisional: boolean, plan_explanation: string, unverified: {reports: number}, advice: string, keep_disks: string[], archive_error?: string,
@@ -77,10 +77,14 @@ function renderList(label, texts) {
 /** @param {ImpactTotal[]} impacts @param {RankedReport[]} reports @returns {HTMLElement[]} */
 function renderRanking(impacts, reports) {
   if (reports.length === 0) return [];
-  const totals = impacts.map((total) => [total.impact, ...[total.reports, total.likely_lost, total.lost_blocks].map(formatCount)]);
+  const totals = impacts.map((total) => [
+    total.impact, formatCount(total.reports),
+    formatCount(total.likely_lost) + (total.reports_without_estimate ? `, and ${formatCount(total.reports_without_estimate)} unknown` : ""),
+    formatCount(total.lost_blocks),
+  ]);
   const rows = reports.map((report) => [
-    createElement("a", { id: `report-${report.id}`, href: `#${report.id}` }, String(report.id)), report.impact, formatCount(report.likely_lost),
-    report.advice, createCode(`salvor diagnose --partition ${report.id}`),
+    createElement("a", { id: `report-${report.id}`, href: `#${report.id}` }, String(report.id)), report.impact,
+    report.likely_lost === null ? "unknown" : formatCount(report.likely_lost), report.advice, createCode(`salvor diagnose --partition ${report.id}`),
   ]);
   return [
     createElement("div", { className: "loss" }, createElement("h3", {}, "Loss reports, worst first"),
