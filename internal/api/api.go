@@ -314,6 +314,8 @@ type TaskState struct {
 	BlocksChecked      int64 `json:"blocks_checked"`
 	BlocksRepaired     int64 `json:"blocks_repaired"`
 	BlocksUnrepairable int64 `json:"blocks_unrepairable"`
+	// RepairedByNode has the nonzero parts of BlocksRepaired.
+	RepairedByNode map[string]int64 `json:"repaired_by_node,omitempty"`
 	// WaitingFor names the nodes or partitions that have not finished.
 	WaitingFor []string `json:"waiting_for,omitempty"`
 	// Errors describes each node's failure.

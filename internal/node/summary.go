@@ -10,11 +10,14 @@ import (
 // Summary is what a node tells monitoring.
 type Summary struct {
 	wire.NodeStats
-	ReplicaCount int
+	ReplicaCount       int
+	RepairedBlockCount int64
 }
 
 // GetSummary changes nothing.
-func (n *Node) GetSummary() Summary { return Summary{n.getStats(), len(n.replicas)} }
+func (n *Node) GetSummary() Summary {
+	return Summary{n.getStats(), len(n.replicas), n.env.Tables.GetStats().RepairedBlockCount}
+}
 
 // IsStopping reports whether Stop has been called, or the node has failed.
 func (n *Node) IsStopping() bool { return n.stopDeadline != 0 || n.exited }

@@ -55,6 +55,7 @@ func (s *nodeServer) collectMetrics(snapshot *metrics.Snapshot) {
 	snapshot.AddFlag(metrics.DiskUnusable, summary.DiskUnusable)
 	snapshot.Add(metrics.Replicas, float64(summary.ReplicaCount))
 	snapshot.Add(metrics.NodeBytesCopied, float64(summary.BytesCopied))
+	snapshot.Add(metrics.RepairedBlocks, float64(summary.RepairedBlockCount))
 	snapshot.Add(metrics.TableBytes, float64(summary.TableBytes))
 	snapshot.Add(metrics.NodeAlarms, float64(len(summary.Alarms)))
 	snapshot.Add(metrics.LogSyncs, float64(s.counters.syncCount))

@@ -82,7 +82,12 @@ func (p *Poller) pollTaskOnce(kind wire.TaskKind, id uint64, done func(api.TaskS
 		}
 		state.BlocksTotal += reply.Scrub.Total
 		state.BlocksChecked += reply.Scrub.Checked
-		state.BlocksRepaired += reply.Scrub.Repaired
+		if state.BlocksRepaired += reply.Scrub.Repaired; reply.Scrub.Repaired > 0 {
+			if state.RepairedByNode == nil {
+				state.RepairedByNode = map[string]int64{}
+			}
+			state.RepairedByNode[name] = reply.Scrub.Repaired
+		}
 		state.BlocksUnrepairable += reply.Scrub.Unrepairable
 		if reply.Error != "" {
 			state.Errors = append(state.Errors, name+": "+reply.Error)

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -69,6 +72,12 @@ func printScrub(output io.Writer, state *api.TaskState, suggest suggester) {
 	if !state.Done {
 		fmt.Fprintln(output, "The scrub did not finish within --wait.")
 	}
+	repaired := slices.SortedFunc(maps.Keys(state.RepairedByNode), func(a, b string) int {
+		return cmp.Or(cmp.Compare(state.RepairedByNode[b], state.RepairedByNode[a]), cmp.Compare(a, b))
+	})
+	printRows(output, repaired, maxListedRows, func(node string) string {
+		return fmt.Sprintf("Repaired: %s on %s", formatCount(state.RepairedByNode[node], "block"), node)
+	})
 	for _, block := range state.LostBlocks {
 		fmt.Fprintf(output, "Lost: partition %d on %s, keys %s\n", block.Partition, block.Node, formatKeyRange(block.KeyRange))
 	}

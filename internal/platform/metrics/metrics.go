@@ -39,6 +39,7 @@ var (
 	LogSyncTime     = defineMetric("node_log_sync_seconds_total", "Time spent in group commits.")
 	BatchPauseTime  = defineMetric("node_batch_pause_seconds_total", "Time for which the event loop has slept to collect batches.")
 	NodeBytesCopied = defineMetric("node_copied_bytes_total", "Bytes received to assemble, catch up or repair replicas.")
+	RepairedBlocks  = defineMetric("node_repaired_blocks_total", "Bad table blocks that the node has repaired.")
 	TableBytes      = defineMetric("node_table_bytes", "Size of the node's tables.")
 	ArchiveLag      = defineMetric("node_archive_lag_seconds", "Time since the archive last held every write that the node had committed.")
 	ArchiveRequests = defineMetric("node_archive_requests_total", "Requests to the archive's store.")

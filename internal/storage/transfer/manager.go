@@ -36,6 +36,8 @@ type Host interface {
 type Stats struct {
 	// BytesCopied counts the bytes received for catch-up, recovery and repair.
 	BytesCopied int64
+	// RepairedBlockCount counts the bad blocks that a holder or their mirror has replaced.
+	RepairedBlockCount int64
 	// BytesShipped counts the bytes received for checkpoints.
 	BytesShipped int64
 	// BytesRemaining is what running catch-up and recovery fetches have yet to receive, and BytesUnshipped what checkpoints have.

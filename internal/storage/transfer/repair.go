@@ -138,6 +138,7 @@ func (m *Manager) finishRepair(p *pull, blocks []int64, result pullResult) {
 	key := table.GetKey(p.partition, &p.file)
 	missing := newBlockSet(result.missing)
 	if result.err == nil {
+		m.stats.RepairedBlockCount += int64(max(0, len(blocks)-len(missing)))
 		m.clearLostBlocks(key, func(block int64) bool {
 			_, requested := slices.BinarySearch(blocks, block)
 			return requested && !missing[block]
@@ -192,7 +193,7 @@ func (m *Manager) VerifySpans(
 		result.Bad = slices.Compact(result.Bad)
 		return err
 	}, func(err error) {
-		if err == nil {
+		if m.stats.RepairedBlockCount += result.RestoredCount; err == nil {
 			m.clearLostBlocks(table.GetKey(partition, &file), func(block int64) bool {
 				_, isBad := slices.BinarySearch(result.Bad, block)
 				return !isBad && slices.ContainsFunc(spans, func(span table.Span) bool { return span.Contains(block) })

@@ -335,3 +335,6 @@ func (r *nodeRun) connectToLeader() {
 		}
 	})
 }
+
+// CountRepairedBlocks returns node.Summary.RepairedBlockCount of the running process.
+func (n *Node) CountRepairedBlocks() int64 { return n.run.node.GetSummary().RepairedBlockCount }
