@@ -1,7 +1,7 @@
 # The data path of a copy
 
 **Problem.** A copy took 4.0 CPU seconds per GB, at both ends together. A prototype that only reads, verifies, encrypts, decrypts, verifies and writes
-pieces of 512 KiB, with two goroutines for each stream, had taken 1.6. The goal was 1.8, and 80% of that program's rate. **The rate is met, and the CPU time is missed.**
+pieces of 512 KiB, with two goroutines for each stream, had taken 1.6. The goal was 1.8, and 80% of that program's rate. **The rate is met in two of three runs, and the CPU time is missed.**
 
 **Method.** `bench/transfer.sh 8 400` and `360 5`, with the prototype after each run. *Idle* is a 32-core VM that ran nothing else; the prototype takes 1.9 to 2.5 CPU seconds per GB there,
 and the disk limits it to about 1,000 MB/s. *Busy* figures vary by half, so profiles are compared in units of their time in AES, which no change affects.
@@ -44,7 +44,10 @@ of those wake an idle virtual CPU. Each blocking read or write also keeps the mo
 | 360 of 5 MB: MB/s | 778; 817; 790 | 878; 814; 792 | |
 | CPU seconds per GB | 5.66; 5.32; 5.44 | 4.73; 5.17; 5.17 | |
 
-The run at 373 MB/s was the first after its tables were generated, when the VM had written about 16 GB. A later series had the same outlier at the same point. The host's disk is suspected, and was not traced.
+The run at 373 MB/s was the first after its tables were generated, when the VM had written about 16 GB. The next two series had their slowest run at the same point (338 and 648 MB/s). The host's disk is suspected, and was not traced.
+
+At the default rate, the first I/O scheduler (946a6ea3) copied the small partitions at only 235 to 306 MB/s, against 433 to 505 for e2314da2, with more CPU time for a GB. That ended when an idle node stopped holding a rate.
+[The final series](../docs/performance.md#one-stream) has 70, 85 and 92% of the prototype's rate for large partitions, and 1.6 to 1.7 times its CPU time.
 
 ## What did not help
 

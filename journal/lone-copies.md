@@ -8,7 +8,7 @@ the busiest source sent 67 of its 416 MB/s while it received third copies.
 | A pass admitted three copies for each source. Their 582 records counted as a mass recovery, which stopped the next pass for up to a second | A partition with a lone reader and a second copy does not count. A real mass recovery defers only other copies |
 | A source got one second of its measured rate, which was 0 at first, and never above what had been admitted | For its first 2 s a link counts as 256 MiB/s, and then as its peak |
 | `replace_lone_after` began at the seal, 2 s after the start of a lone witness | It begins with the failure, or with the start or return of the lone node |
-| Targets with up to two running copies ranked equally, so the emptiest took all three of a source | Large second copies take the target with the fewest. Small ones count by bytes, since a new peer costs up to six TLS handshakes |
+| Targets with up to two running copies ranked equally, so the emptiest took all three of a source | Large second copies take the target with the fewest. Small ones count by bytes, since a new peer costs several TLS handshakes |
 | The best zone took six copies on each node before another was used | Four |
 | A lone source also received and supplied third copies | It takes no part in them. With twice the mean of the lone bytes, it is also the last choice for a second copy |
 
@@ -31,7 +31,8 @@ The changes were not measured one by one.
 **The archive as a second source.** A second copy probes the archive for each table of 8 MiB or more, and then treats it as any holder: the one with more free window gets the next request. In
 `TestSecondCopyFetchesFromTheArchiveBesideItsSource` it supplies over a quarter. No real store was measured. A source runs three large copies, so the gain is at most three links in place of one.
 
-**Not done.** Targets are not chosen by their speed. A slow node holds about three copies to the end, which is 9 minutes at 57 MB/s.
+**Not done.** Targets are not chosen by their speed. A slow node holds about three copies to the end, which is 9 minutes at 57 MB/s. Of small second copies it gets its full share in the
+first 2 s: in one run on 40 machines, three sources ended only when a node with two stolen cores had received theirs, 12 s after nine tenths of the partitions. An idle source should send such copies again, to another target.
 
 **Two bugs of the balancer.** Backups left a disk below an eighth of its data, which is under the reserve, and only after a change of some record. They now leave below a seventh or
 the reserve of a target, and a node's report starts the balancing. `TestBackupsLeaveANodeThatIsShortOfSpace` had required the number of moves that left its node below the reserve. Primaries were balanced only while
