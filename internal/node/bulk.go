@@ -31,19 +31,19 @@ func (n *Node) startBulkRequest(caller replica.Caller, request wire.Request) {
 	case n.env.Tables.Scheduler.GetWorkDelay(ioscheduler.BulkWork) > maxBulkDelay || n.clients.IsOverloaded(caller.Size):
 		r.RefuseNewWork(caller, &request, wire.Response{Status: wire.StatusTryAgain, Overloaded: true, Detail: "the budget of background work is in use"})
 	default:
-		n.paceBulkWork(len(request.Value), func() { n.startRequest(caller, &request, !n.HasLease(), n.IsIsolated()) })
+		n.env.Tables.Scheduler.PaceWork(newBulkStep(len(request.Value)), func() { n.startRequest(caller, &request, !n.HasLease(), n.IsIsolated()) })
 	}
 }
 
 // finishBulkRequest charges the page of an export. Beside live traffic it asks an import for small batches, each of which delays that.
 func (n *Node) finishBulkRequest(caller replica.Caller, response *wire.Response) {
 	if caller.Operation == wire.OperationExport {
-		n.paceBulkWork(len(response.Value), func() {})
+		n.env.Tables.Scheduler.ChargeWork(newBulkStep(len(response.Value)))
 	} else if response.Status == wire.StatusOK {
 		response.Overloaded = n.env.Tables.Scheduler.GetWriteP99() > 0
 	}
 }
 
-func (n *Node) paceBulkWork(size int, next func()) {
-	n.env.Tables.Scheduler.PaceWork(ioscheduler.WorkStep{Kind: ioscheduler.BulkWork, Size: int64(size), Floor: minBulkRate}, next)
+func newBulkStep(size int) ioscheduler.WorkStep {
+	return ioscheduler.WorkStep{Kind: ioscheduler.BulkWork, Size: int64(size), Floor: minBulkRate}
 }

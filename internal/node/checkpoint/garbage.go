@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/ioscheduler"
 	"github.com/pinecrest-freight/salvor/internal/storage/mergequeue"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 )
@@ -169,6 +170,8 @@ func (s *Scheduler) isEstimateDue(now time.Duration) bool {
 	case space != mergequeue.SpaceSufficient && (state.manifest == nil ||
 		space.GetGarbageWeight()*max(size-state.manifest.GetSize(), state.manifest.GetSize()-size) > size/estimatedChangeDivisor):
 		return true // Garbage makes the merge due long before the sizes of the runs do.
+	case s.env.Tables.Scheduler.GetWorkDelay(ioscheduler.EstimateWork) > 0:
+		return false // The remaining estimates fall due on all partitions at once.
 	case state.manifest == nil: // The previous primary may have flushed many deletes.
 		return now >= state.estimatedAt+max(interval, time.Minute)
 	default:

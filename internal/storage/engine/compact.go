@@ -18,6 +18,8 @@ const (
 	compactionStepSize = 256 << 10
 	// Merges yield to a rebuild and to the write latency, down to 1/mergeFloorDivisor of their rate. Their backlog then raises that.
 	mergeFloorDivisor = 4
+	// An estimate of the garbage reads about 1/estimateSizeDivisor of the tables at random, and at most maxEstimateSize.
+	estimateSizeDivisor, maxEstimateSize, minEstimateRate, maxEstimateRate = 4, 8 << 20, 1 << 20, 8 << 20
 	// postponeDelay keeps a caller that retries a postponed compaction at once from spinning.
 	postponeDelay = time.Second
 )
@@ -116,8 +118,12 @@ func (e *Engine) planCompaction(p *partitionState, request CompactionRequest, ki
 	return job, outputSize
 }
 
-// EstimateGarbage samples manifest's files for the bytes that a full merge would free.
+// EstimateGarbage samples manifest's files for the bytes that a full merge would free. It starts at once, so
+// a caller that can wait checks the delay of ioscheduler.EstimateWork first.
 func (e *Engine) EstimateGarbage(partition model.PartitionID, manifest *model.Manifest, done func(table.GarbageEstimate)) {
+	e.Scheduler.ChargeWork(ioscheduler.WorkStep{
+		Kind: ioscheduler.EstimateWork, Size: min(manifest.GetSize()/estimateSizeDivisor, maxEstimateSize), Rate: maxEstimateRate, Floor: minEstimateRate,
+	})
 	var estimate table.GarbageEstimate
 	unpin := e.PinManifest(partition, manifest)
 	e.compactionPool.Submit(func() error {

@@ -13,6 +13,8 @@ type WorkKind uint8
 const (
 	TierMergeWork WorkKind = iota
 	FullMergeWork
+	// EstimateWork samples the tables for garbage.
+	EstimateWork
 	// BulkWork is the requests of exports and imports.
 	BulkWork
 	// RequestedScrubWork is a scrub that an operator awaits.
@@ -20,6 +22,8 @@ const (
 	// VerificationWork reads the tables that replace a former copy.
 	VerificationWork
 	ScrubWork
+	// DeletionWork deletes the tables of a former copy.
+	DeletionWork
 	workKindCount
 )
 
@@ -51,8 +55,8 @@ type workPacer struct {
 	readyAt          time.Duration
 }
 
-// PaceWork counts step, and calls next when a further step may run.
-func (s *Scheduler) PaceWork(step WorkStep, next func()) {
+// ChargeWork delays the next step of its kind by the time of step.
+func (s *Scheduler) ChargeWork(step WorkStep) {
 	now, freeRate := s.clock.Now(), int64(math.MaxInt64)
 	if s.HasLiveWrites() {
 		freeRate = int64(s.latency.limit)
@@ -72,7 +76,12 @@ func (s *Scheduler) PaceWork(step WorkStep, next func()) {
 	pacer.totalBytes += step.Size
 	// The step has already used part of its interval.
 	pacer.readyAt = max(pacer.readyAt+GetTransferTime(step.Size, pacer.rate), now-maxCredit)
-	s.clock.RunAfter(max(pacer.readyAt-now, step.MinPause), func() {
+}
+
+// PaceWork charges step, and calls next when a further step may run.
+func (s *Scheduler) PaceWork(step WorkStep, next func()) {
+	s.ChargeWork(step)
+	s.clock.RunAfter(max(s.GetWorkDelay(step.Kind), step.MinPause), func() {
 		now := s.clock.Now()
 		if s.advanceSlot(now); s.latency.getPauseEnd() > now {
 			s.clock.RunAfter(s.latency.getPauseEnd()-now, next)

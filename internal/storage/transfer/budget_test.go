@@ -75,3 +75,27 @@ func TestMergedTablesWaitForTheSchedulerForABoundedTime(t *testing.T) {
 		c.Close()
 	}
 }
+
+func TestOnlyAFormerCopyBesideLiveWritesIsDeletedAtTheSchedulersPace(t *testing.T) {
+	for name, variant := range map[string]struct{ hasLiveWrites, keepsATable, isPaced bool }{
+		"former copy": {hasLiveWrites: true, isPaced: true}, "idle node": {}, "merged tables": {hasLiveWrites: true, keepsATable: true},
+	} {
+		c := enginetest.NewMemoryCluster(t, 4<<10, 1)
+		n := c.Nodes[0]
+		n.BuildRuns(enginetest.GenerateEntries(2000, 1000, 1))
+		keep := []*model.Manifest{nil}
+		if variant.keepsATable {
+			keep[0] = n.BuildRuns(enginetest.GenerateEntries(1, 1000, 1))
+		}
+		if variant.hasLiveWrites {
+			n.Scheduler.AddWriteLatency(time.Millisecond)
+		}
+		n.Retain(enginetest.Partition, keep)
+		c.RunFor(0)
+		keptCount := len(transfer.ReplaceNil(keep[0]).Files)
+		require.Equal(t, variant.isPaced, len(n.ListFiles()) > keptCount, name)
+		c.RunFor(enginetest.TickInterval)
+		require.Len(t, n.ListFiles(), keptCount, name)
+		c.Close()
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/storage/ioscheduler"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
@@ -14,8 +15,14 @@ import (
 // Compact may use.
 const ReservedSequenceCount = 16
 
+// Beside live writes, the tables of a former copy are deleted at minDeletionRate or more, since the file system discards all freed
+// blocks at once. A deleted byte counts 1/deletionCostDivisor against the latency limit.
+const minDeletionRate, deletionCostDivisor = 256 << 20, 8
+
 type partitionState struct {
 	id model.PartitionID
+	// isDropped is set if the last Retain kept no table.
+	isDropped bool
 	// pinCounts counts the running operations that use each manifest's files.
 	pinCounts map[*model.Manifest]int
 	// creatingIDs holds the first identifier of each running build and compaction.
@@ -121,7 +128,7 @@ func (m *Manager) Retain(partition model.PartitionID, keep []*model.Manifest) {
 			candidates[key] = true
 		}
 	}
-	p.obsolete = nil
+	p.obsolete, p.isDropped = nil, len(p.collectKeys(keep...)) == 0
 	for key := range candidates {
 		if !p.isCreating(key.ID) {
 			p.obsolete = append(p.obsolete, key)
@@ -157,12 +164,22 @@ func (m *Manager) deleteObsoleteFiles(p *partitionState) {
 		delete(p.unverified, key)
 		p.unclaimed = slices.DeleteFunc(p.unclaimed, func(other table.FileKey) bool { return other == key })
 		m.Store.Detach(key)
-		m.MaintenancePool.Submit(func() error { return m.Store.Purge(key) }, func(err error) {
-			if err != nil {
-				slog.Warn("cannot delete obsolete table", "table", key, "error", err)
-			}
-		})
+		if p.isDropped && m.Scheduler.HasLiveWrites() {
+			step := ioscheduler.WorkStep{Kind: ioscheduler.DeletionWork, Size: key.Size / deletionCostDivisor, Floor: minDeletionRate / deletionCostDivisor}
+			m.Scheduler.PaceWork(step, func() { m.purgeFile(key) })
+		} else {
+			m.purgeFile(key)
+		}
 		return true
+	})
+}
+
+// purgeFile deletes a detached file, unless it has been fetched again.
+func (m *Manager) purgeFile(key table.FileKey) {
+	m.MaintenancePool.Submit(func() error { return m.Store.Purge(key) }, func(err error) {
+		if err != nil {
+			slog.Warn("cannot delete obsolete table", "table", key, "error", err)
+		}
 	})
 }
 
