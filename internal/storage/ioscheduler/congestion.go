@@ -23,7 +23,7 @@ const (
 	// One queue leaves at least retainedShare of a capacity that a second measurement has confirmed, and half of another.
 	retainedShare = 0.95
 	// Two capacities agree if the lower is at least agreementShare of the higher.
-	agreementShare = 0.87
+	agreementShare = 0.85
 	// A node makes no holds if its delay budget is at least coarseDelayBudget, or its jitter coarseJitterFactor times the tolerance
 	// of a quiet path. A queue then lowers the rate to windowGain times the throughput.
 	coarseDelayBudget, coarseJitterFactor, windowGain = 4 * time.Millisecond, 8, 1.5
@@ -221,5 +221,8 @@ func (c *congestionControl) holdCapacity(sample transitSample, throughput float6
 	if c.confirmedCapacity = max(c.confirmedCapacity, capacity); c.holdPeriod == minHoldPeriod {
 		c.confirmedCapacity = 0
 	}
-	c.capacity, c.rate = capacity, HoldShare*capacity
+	// If two decreases have not ended the queues, they are probably jitter.
+	if c.capacity, c.rate = capacity, HoldShare*capacity; !sample.sharesLink {
+		c.rate = max(c.rate, HoldShare*retainedShare*retainedShare*c.confirmedCapacity)
+	}
 }

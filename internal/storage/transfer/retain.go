@@ -128,7 +128,7 @@ func (m *Manager) Retain(partition model.PartitionID, keep []*model.Manifest) {
 			candidates[key] = true
 		}
 	}
-	p.obsolete, p.isDropped = nil, len(p.collectKeys(keep...)) == 0
+	p.obsolete, p.isDropped = nil, !slices.ContainsFunc(keep, func(manifest *model.Manifest) bool { return len(ReplaceNil(manifest).Files) > 0 })
 	for key := range candidates {
 		if !p.isCreating(key.ID) {
 			p.obsolete = append(p.obsolete, key)
