@@ -69,13 +69,15 @@ func TestStallsOfTheMachineDoNotCollapseARebuild(t *testing.T) {
 	}
 }
 
-// The round trip of the noisy links is about 1.6 ms, and each process pauses for a tenth of the time. The source has eight targets.
+// The round trip of the noisy links is about 1.6 ms, and each process pauses for a tenth of the time. On overloaded hosts every
+// hop waits for the processors, while the timers are punctual. The source has eight targets.
 func TestLoneSourceReachesTheRateOfItsLinkAtOnce(t *testing.T) {
 	const linkRate, unlimitedRate, hopTime = 330e6, 1e10, 300 * time.Microsecond
 	for name, workload := range map[string]shapedWorkload{
 		"quiet":                {},
 		"noisy":                {extraHopTime: hopTime, meanHopDelay: hopTime, meanPause: 2 * time.Millisecond},
 		"noisy without bursts": {extraHopTime: hopTime, meanHopDelay: hopTime, meanPause: 2 * time.Millisecond, hasNoBurst: true},
+		"overloaded hosts":     {meanShift: 10 * time.Millisecond, meanHopDelay: 2 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -110,4 +112,21 @@ func TestRebuildDoesNotFloodASlowLink(t *testing.T) {
 		require.Less(t, startP99, (2*shapedNodeCount+5)*requestTime, "lone source %t", hasLoneSource)
 		require.Less(t, steadyP99, 5*requestTime, "lone source %t", hasLoneSource)
 	}
+}
+
+// The delay exceeds the windows' time, so each decrease of the rate would lower the throughput, and then the rate again.
+func TestLongDelayThatNoRateCausesDoesNotCollapseASecondCopy(t *testing.T) {
+	const hopTime, duration, minPeerWindow = 150 * time.Millisecond, 5 * time.Second, 1 << 20
+	cluster := newShapedCluster(t, shapedWorkload{
+		linkRate: 100e6, diskRate: 1e10, hasLoneSource: true, partitionSize: 4 << 20, meanShift: 10 * time.Millisecond,
+	}, 0)
+	cluster.startRebuild()
+	cluster.measureP99(time.Second)
+	cluster.extraHopTime = hopTime
+	cluster.measureP99(duration)
+	startBytes := cluster.getMeanReceivedBytes()
+	cluster.measureP99(duration)
+	rate := float64(cluster.getMeanReceivedBytes()-startBytes) * shapedNodeCount / duration.Seconds()
+	t.Logf("%.1f MB/s", rate/1e6)
+	require.Greater(t, rate, 0.5*(shapedNodeCount-1)*minPeerWindow/(2*hopTime).Seconds())
 }

@@ -24,6 +24,7 @@ const (
 	shapedNodeCount, shapedCopyCount, shapedPartitionSize = 9, 3, 1600 << 10
 	shapedWriteRate, shapedWriteSize, shapedAckSize       = 5400, 356, 60
 	shapedBurstTime, shapedHopTime                        = 5 * time.Millisecond, 100 * time.Microsecond
+	shapedShiftInterval                                   = 100 * time.Millisecond
 	shapedCommitInterval, shapedCommitSize                = 2500 * time.Microsecond, 16 << 10
 )
 
@@ -43,6 +44,8 @@ type shapedWorkload struct {
 	meanStall, meanHopDelay time.Duration
 	// extraHopTime is added to each message.
 	extraHopTime time.Duration
+	// The messages of each node wait for a further delay, which changes every shapedShiftInterval and has this mean.
+	meanShift time.Duration
 	// hasNoBurst replaces the token buckets by plain queues.
 	hasNoBurst bool
 	// hasLoneSource puts all partitions on node 0, and partitionSize replaces shapedPartitionSize.
@@ -91,9 +94,9 @@ type shapedNode struct {
 	inbound, outbound *tokenBucket
 	disk              tokenBucket
 	// diskDelay is how long the running work has waited for the disk.
-	diskDelay, pausedUntil time.Duration
-	commitWaiters          []func()
-	fetchCount             int
+	diskDelay, pausedUntil, shift time.Duration
+	commitWaiters                 []func()
+	fetchCount                    int
 }
 
 // shapedFS charges the bytes that a sync or a write-back sends to the disk.
@@ -153,6 +156,9 @@ func newShapedCluster(t *testing.T, workload shapedWorkload, seed uint64) *shape
 			n.node.env.Tables.Tick()
 		})
 		n.runPeriodically(shapedCommitInterval, n.commitLog)
+		if c.meanShift > 0 {
+			n.runPeriodically(shapedShiftInterval, func() { n.shift = c.drawDuration(c.meanShift) })
+		}
 		if c.meanPause > 0 {
 			n.pauseRepeatedly()
 		}
@@ -304,7 +310,7 @@ func (n *shapedNode) pauseRepeatedly() {
 }
 
 func (n *shapedNode) sendBytes(size int64, arrive func()) {
-	n.cluster.runAfter(n.outbound.reserveBytes(n.Now(), size)+n.cluster.extraHopTime+shapedHopTime+n.cluster.drawDuration(shapedHopTime+n.cluster.meanHopDelay), arrive)
+	n.cluster.runAfter(n.outbound.reserveBytes(n.Now(), size)+n.cluster.extraHopTime+n.shift+shapedHopTime+n.cluster.drawDuration(shapedHopTime+n.cluster.meanHopDelay), arrive)
 }
 
 func (n *shapedNode) sendLive(to *shapedNode, size int64, receive func()) {

@@ -25,8 +25,10 @@ const (
 	// Two capacities agree if the lower is at least agreementShare of the higher.
 	agreementShare = 0.85
 	// A node makes no holds if its delay budget is at least coarseDelayBudget, or its jitter coarseJitterFactor times the tolerance
-	// of a quiet path. A queue then lowers the rate to windowGain times the throughput.
+	// of a quiet path. A queue then lowers the rate to windowGain times the peak throughput.
 	coarseDelayBudget, coarseJitterFactor, windowGain = 4 * time.Millisecond, 8, 1.5
+	// A transit time without a queue is at most maxBaseFactor delay budgets, which is twice the write p99.
+	maxBaseFactor = 8
 	// A throughput is a mean over one to two times measurementTime.
 	measurementTime = 50 * time.Millisecond
 	// The estimates of the noise fall, and the base transit time rises, with halfLife. All end resetTimeout after the last sample.
@@ -59,6 +61,8 @@ type congestionControl struct {
 	// capacity is 0 during a search. confirmedCapacity is its highest value since the hold period was last the shortest, or 0.
 	capacity, confirmedCapacity float64
 	holdPeriod, probeAt         time.Duration
+	// peakThroughput falls with halfLife.
+	peakThroughput float64
 	// Requests from before drainedAt have met the last queue.
 	drainedAt time.Duration
 	// usualTransit is the lowest of the rounds since then, or 0. baseTransit follows it down at once, and up with halfLife.
@@ -80,6 +84,11 @@ func (c *congestionControl) hasCapacity() bool { return c.capacity > 0 }
 
 func (c *congestionControl) startSearch() {
 	c.capacity, c.confirmedCapacity, c.holdPeriod, c.probeAt = 0, 0, 0, 0
+}
+
+// getBaseTransit bounds baseTransit, which on a slow link includes the queue of the first requests.
+func (c *congestionControl) getBaseTransit(delayBudget time.Duration) time.Duration {
+	return min(c.baseTransit, maxBaseFactor*max(delayBudget, coarseDelayBudget))
 }
 
 // noteLateTimer takes a stall of the process as evidence of jitter, since no queue can cause it.
@@ -168,13 +177,16 @@ func (c *congestionControl) endRound(sample transitSample, round roundEnd) (drai
 }
 
 // followThroughput replaces holds and probes where a queue cannot be told from jitter. The windows then limit the flow, and the
-// rate only sizes them. It never falls below the throughput, so no delay can make it collapse.
+// rate only sizes them. A long delay lowers the throughput of any window, so the rate stays above the recent peak.
 func (c *congestionControl) followThroughput(sample transitSample, round roundEnd, tolerance time.Duration) {
 	c.startSearch()
-	if c.hasQueue, c.usualTransit = false, round.transit; round.transit-c.baseTransit <= tolerance {
+	if c.older.time != c.newer.time {
+		c.peakThroughput = max(c.peakThroughput, sample.getThroughput(c.older, round))
+	}
+	if c.hasQueue, c.usualTransit = false, round.transit; round.transit-c.getBaseTransit(sample.delayBudget) <= tolerance {
 		c.raiseRate(sample, round)
 	} else {
-		c.rate = min(c.rate, max(c.rate/2, windowGain*sample.getThroughput(c.older, round), minRate))
+		c.rate = min(c.rate, max(c.rate/2, windowGain*c.peakThroughput, windowGain*sample.getThroughput(c.older, round), minRate))
 	}
 }
 
@@ -183,6 +195,7 @@ func (c *congestionControl) updateTransitTimes(round roundEnd) {
 		c.usualTransit = round.transit
 	}
 	factor := math.Exp2(-float64(round.time-c.lastRound.time) / float64(halfLife))
+	c.peakThroughput *= factor
 	decay := func(duration time.Duration) time.Duration { return time.Duration(factor * float64(duration)) }
 	if c.timerJitter, c.pathJitter = decay(c.timerJitter), decay(c.pathJitter); c.baseTransit == 0 {
 		c.baseTransit = c.usualTransit

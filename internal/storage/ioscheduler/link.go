@@ -27,8 +27,6 @@ const (
 	maxRequestTime = 8 * time.Millisecond
 	// The window permits a queue of windowFactor delay budgets, and a sender bursts for burstFactor of them.
 	windowFactor, burstFactor = 3, 2
-	// A longer base transit time is the queue that the first requests have formed on a slow link.
-	maxBaseTransit = 50 * time.Millisecond
 	// maxDebt bounds how long a burst of live bytes delays blocks after it has ended.
 	maxDebt = 250 * time.Millisecond
 	// maxCredit bounds how much of a delay a quota or a kind of work makes up for.
@@ -78,8 +76,9 @@ func (l *Link) GetRequestSize() int64 {
 // GetWindowTime returns how much of the rate may be in flight: the base transit time, and the longest queue. It does not
 // follow the delays that the requests themselves cause.
 func (l *Link) GetWindowTime() time.Duration {
-	queue := max(windowFactor*l.scheduler.getDelayBudget(), GetTransferTime(l.GetRequestSize(), l.getRate()))
-	return min(l.congestion.baseTransit, maxBaseTransit) + l.congestion.timerJitter + queue
+	delayBudget := l.scheduler.getDelayBudget()
+	queue := max(windowFactor*delayBudget, GetTransferTime(l.GetRequestSize(), l.getRate()))
+	return l.congestion.getBaseTransit(delayBudget) + l.congestion.timerJitter + queue
 }
 
 // GetWindow returns GetWindowTime in bytes.

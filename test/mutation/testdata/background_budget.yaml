@@ -54,12 +54,19 @@
   package: storage/transfer
   test: TestMergedTablesWaitForTheSchedulerForABoundedTime
 
-- name: stalls_do_not_collapse_a_rebuild
-  file: storage/ioscheduler/link.go
-  text: 'l.congestion.noteLateTimer(l.timerDelay)'
+- name: noisy_node_holds_no_rate
+  file: storage/ioscheduler/congestion.go
+  text: 'sample.delayBudget >= coarseDelayBudget ||'
+  replacement: 'false &&'
+  package: node
+  test: TestLoneSourceReachesTheRateOfItsLinkAtOnce
+
+- name: long_delay_keeps_the_peak_throughput
+  file: storage/ioscheduler/congestion.go
+  text: 'windowGain*c.peakThroughput, '
   replacement: ''
   package: node
-  test: TestStallsOfTheMachineDoNotCollapseARebuild
+  test: TestLongDelayThatNoRateCausesDoesNotCollapseASecondCopy
 
 - name: stalls_do_not_raise_a_fixed_rate
   file: storage/ioscheduler/link.go
