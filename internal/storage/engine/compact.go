@@ -19,7 +19,7 @@ const (
 	// Merges yield to a rebuild and to the write latency, down to 1/mergeFloorDivisor of their rate. Their backlog then raises that.
 	mergeFloorDivisor = 4
 	// An estimate of the garbage reads about 1/estimateSizeDivisor of the tables at random, and at most maxEstimateSize.
-	estimateSizeDivisor, maxEstimateSize, minEstimateRate, maxEstimateRate = 4, 8 << 20, 1 << 20, 8 << 20
+	estimateSizeDivisor, maxEstimateSize, minEstimateRate, maxEstimateRate = 4, 8 << 20, 256 << 10, 1 << 20
 	// postponeDelay keeps a caller that retries a postponed compaction at once from spinning.
 	postponeDelay = time.Second
 )

@@ -180,13 +180,17 @@ func (c *congestionControl) endRound(sample transitSample, round roundEnd) (drai
 // rate only sizes them. A long delay lowers the throughput of any window, so the rate stays above the recent peak.
 func (c *congestionControl) followThroughput(sample transitSample, round roundEnd, tolerance time.Duration) {
 	c.startSearch()
+	c.hasQueue, c.usualTransit = false, round.transit
+	throughput := sample.getThroughput(c.older, round)
 	if c.older.time != c.newer.time {
-		c.peakThroughput = max(c.peakThroughput, sample.getThroughput(c.older, round))
+		c.peakThroughput = max(c.peakThroughput, throughput)
 	}
-	if c.hasQueue, c.usualTransit = false, round.transit; round.transit-c.getBaseTransit(sample.delayBudget) <= tolerance {
+	hasQueue := round.transit-c.getBaseTransit(sample.delayBudget) > tolerance
+	// A path is merely long if its delay is constant, and it carries most of the rate.
+	if !hasQueue || round.transit-c.baseTransit <= tolerance && windowGain*throughput > c.rate {
 		c.raiseRate(sample, round)
 	} else {
-		c.rate = min(c.rate, max(c.rate/2, windowGain*c.peakThroughput, windowGain*sample.getThroughput(c.older, round), minRate))
+		c.rate = min(c.rate, max(c.rate/2, windowGain*c.peakThroughput, windowGain*throughput, minRate))
 	}
 }
 
