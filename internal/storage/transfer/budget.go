@@ -12,7 +12,7 @@ import (
 
 const (
 	// A holder declines a request that has waited for maxServeDelay, well before that request times out.
-	maxServeDelay   = 300 * time.Millisecond
+	maxServeDelay   = minRequestTimeout / 2
 	maxWaitingCount = 4096
 )
 
