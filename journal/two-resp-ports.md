@@ -37,6 +37,9 @@ The first use of `MOVED` [reordered pipelines](moved-reorders-pipeline.md), so t
 No rule without a time exists for the third: a node cannot see the end of a pipeline. Repeating `MOVED` for good makes redis-py and node-redis loop on a pooled connection once the slot has returned.
 Repeating it for a time only moves the boundary, since the last repetition is a redirection too. An error is not resent, so it needs no protection of its own.
 
+An independent test showed the cost of the 20 s: a crash 8 s after a move, or a plain rolling restart, gave clients without pipelines 18 s of errors. Between two commands that each arrive alone, the period is
+now 2 s. Pipelines keep that cost (row 7051).
+
 Two guesses were wrong, and `TestClusterClientsResumeAfterACrash` with `-crashes 20` showed both:
 
 - *A node knows that an owner has crashed.* It does only if it has forwarded to it. ioredis resent to a random node, got `MOVED` to the dead one, came back after the failover, and got the error of the

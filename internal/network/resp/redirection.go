@@ -13,7 +13,8 @@ import (
 // redirection could fail (journal/two-resp-ports.md).
 //
 // Invariant: a library resends a redirected command after the rest of its pipeline. So for redirectionLifetime after a MOVED, the
-// connection's commands on that slot get the same MOVED, or an error. None runs, and none goes to another node.
+// connection's commands on that slot get the same MOVED, or an error. None runs, and none goes to another node. Between two commands that
+// each arrive alone, that lasts only for soloRedirectionLifetime.
 
 const (
 	// redirectionDelay is the time after a slot's move for which its former owner forwards its keys, so that no two nodes redirect to
@@ -21,6 +22,8 @@ const (
 	redirectionDelay = 6 * time.Second
 	// redirectionLifetime is the longest time that a pipeline is assumed to take between two commands on one key.
 	redirectionLifetime = 20 * time.Second
+	// soloRedirectionLifetime is the longest time that a client without a pipeline is assumed to take until it reads a MOVED.
+	soloRedirectionLifetime = 2 * time.Second
 	// noRedirection is no index of a node.
 	noRedirection = -1
 )
@@ -50,25 +53,33 @@ type redirectionSet struct {
 }
 
 type redirection struct {
-	target    int
-	expiresAt time.Duration
+	target int
+	// soloExpiresAt replaces expiresAt for a command that arrives alone.
+	expiresAt, soloExpiresAt time.Duration
 }
 
-// findTarget returns the node to which slot has been redirected within redirectionLifetime before now, or noRedirection.
-func (s *redirectionSet) findTarget(slot int, now time.Duration) int {
-	if now >= s.expiresAt {
+// findTarget returns the node of the redirection of slot that command could overtake, or noRedirection.
+func (s *redirectionSet) findTarget(slot int, command *command) int {
+	if command.arrivalTime >= s.expiresAt {
 		s.bySlot = nil
-	} else if earlier, exists := s.bySlot[slot]; exists && now < earlier.expiresAt {
-		return earlier.target
 	}
-	return noRedirection
+	earlier, exists := s.bySlot[slot]
+	if !exists || command.arrivalTime >= earlier.expiresAt || !command.mayHaveSuccessor && command.arrivalTime >= earlier.soloExpiresAt {
+		delete(s.bySlot, slot)
+		return noRedirection
+	}
+	return earlier.target
 }
 
-func (s *redirectionSet) addTarget(slot, target int, now time.Duration) {
-	if s.expiresAt = now + redirectionLifetime; s.bySlot == nil {
+func (s *redirectionSet) addTarget(slot, target int, command *command) {
+	if s.expiresAt = command.arrivalTime + redirectionLifetime; s.bySlot == nil {
 		s.bySlot = make(map[int]redirection)
 	}
-	s.bySlot[slot] = redirection{target, s.expiresAt}
+	soloExpiresAt := max(command.arrivalTime+soloRedirectionLifetime, s.bySlot[slot].soloExpiresAt)
+	if command.mayHaveSuccessor {
+		soloExpiresAt = s.expiresAt
+	}
+	s.bySlot[slot] = redirection{target, s.expiresAt, soloExpiresAt}
 }
 
 // checkSlot returns MOVED, errRedirectedSlot or nil for command. Like a library, it takes only the first key.
@@ -77,7 +88,7 @@ func (c *connection) checkSlot(command *command, key []byte) error {
 		return nil
 	}
 	slot, now, table := model.ComputeSlot(key), command.arrivalTime, c.server.slotHistory.table.Load()
-	earlierTarget := c.redirections.findTarget(slot, now)
+	earlierTarget := c.redirections.findTarget(slot, command)
 	isPipelined := command.mayHaveSuccessor && earlierTarget == noRedirection
 	if table == nil || table.findRedirection(slot, now, isPipelined) != noRedirection {
 		table = c.server.readSlotTable()
@@ -89,7 +100,7 @@ func (c *connection) checkSlot(command *command, key []byte) error {
 	case target == noRedirection, earlierTarget == noRedirection && !table.isIsolated && !c.probeOwner(table, target):
 		return nil
 	}
-	c.redirections.addTarget(slot, target, now)
+	c.redirections.addTarget(slot, target, command)
 	// An IPv6 host has no brackets, as in CLUSTER SLOTS.
 	host, port, _ := net.SplitHostPort(table.getAddress(target, table.advertisedPort)) // A valid cluster file supplied the address.
 	return fmt.Errorf("MOVED %d %s:%s", slot, host, port)

@@ -3,6 +3,7 @@ package resp
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -176,6 +177,24 @@ func TestNoCommandOvertakesARedirectedOne(t *testing.T) {
 			time.Sleep(redirectionLifetime - 2*redirectionDelay)
 			client.sendInput("EXISTS %s\n", key)
 			client.requireLines(map[model.NodeID]string{0: ":0", 2: formatMoved(key, 16)}[nextOwner])
+		})
+	}
+}
+
+// A client that awaits each reply has long resent its command. The last command of a pipeline can arrive alone too.
+func TestRedirectionOfALoneCommandEndsEarly(t *testing.T) {
+	for input, expected := range map[string]string{"GET %s\n": ":0", "GET %s\nPING\n": "-TRYAGAIN: .*"} {
+		sockettest.RunSubtest(t, input, func(t *testing.T) {
+			f := startClusterPortFixture(t)
+			client, key := f.dialClusterPort(), f.cluster.FindKey(1)
+			client.sendInput(input, key)
+			client.requireLines([]string{formatMoved(key, 15), `\+PONG`}[:strings.Count(input, "\n")]...)
+			f.movePartition(1, 0)
+			client.sendInput("EXISTS %s\n", key)
+			client.requireLines("-TRYAGAIN: .*")
+			time.Sleep(soloRedirectionLifetime)
+			client.sendInput("EXISTS %s\n", key)
+			client.requireLines(expected)
 		})
 	}
 }

@@ -67,7 +67,7 @@ func (s scanScope) findNextPass(server *Server) scanPass {
 
 func (s scanScope) includesSlot(slot int) bool {
 	leftAt := s.table.leftAt[slot]
-	return s.pass.leftAfter < leftAt && leftAt <= s.pass.startedAt || s.pass.hasOwnSlots && s.table.owners[slot] == s.table.self
+	return s.pass.leftAfter < leftAt && leftAt <= s.pass.startedAt || s.pass.hasOwnSlots && s.table.ownedUntil[slot] == distantFuture
 }
 
 func (s scanScope) includesKey(key []byte) bool {

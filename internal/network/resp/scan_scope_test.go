@@ -142,6 +142,7 @@ func testScanOfEveryNodeIncludesAPartitionWithoutAServer(t *testing.T) {
 	f := startScanFixture(t, 6, model.KeyHashSlot)
 	f.cluster.SetRoutes([]wire.Route{{Partition: 5}})
 	f.waitForServer(5, router.ServerNone)
+	time.Sleep(2 * scanStartSpread) // The partition's slots have long left their owner.
 	iterator := f.client.Scan(t.Context(), 0, "", 1000).Iterator()
 	for key := range iterator.Vals(t.Context()) {
 		require.NotEmpty(t, key)

@@ -154,3 +154,9 @@
   replacement: 'return nil'
   package: network/resp
   test: TestNoCommandOvertakesARedirectedOne
+- name: redirection_of_a_pipeline_outlasts_a_lone_command
+  file: network/resp/redirection.go
+  text: 'soloExpiresAt = s.expiresAt'
+  replacement: ''
+  package: network/resp
+  test: TestRedirectionOfALoneCommandEndsEarly
