@@ -22,7 +22,7 @@ type monitoredServer interface {
 	collectMetrics(snapshot *metrics.Snapshot)
 	// listConditions returns those that the process knows of itself.
 	listConditions() []api.Condition
-	captureView(partition *model.PartitionID) viewEncoder
+	captureView(request api.Request) viewEncoder
 	getDefinition() *model.Definition
 }
 

@@ -9,13 +9,14 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
+	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
 // viewEncoder encodes what a process captured on its event loop for api.PathView.
 type viewEncoder func() ([]byte, error)
 
 // newViewHandler serves api.PathView. It sends the header first, so a caller can tell a busy process from a silent one.
-func newViewHandler(loop eventRunner, captureView func(*model.PartitionID) viewEncoder) http.HandlerFunc {
+func newViewHandler(loop eventRunner, captureView func(api.Request) viewEncoder) http.HandlerFunc {
 	return func(writer http.ResponseWriter, httpRequest *http.Request) {
 		request, err := decodeAdminRequest(writer, httpRequest)
 		if err != nil {
@@ -24,7 +25,7 @@ func newViewHandler(loop eventRunner, captureView func(*model.PartitionID) viewE
 		}
 		_ = http.NewResponseController(writer).Flush() // A failure means that the caller has gone.
 		encodeView := func() ([]byte, error) { return nil, net.ErrClosed }
-		loop.run(func() { encodeView = captureView(request.Partition) })
+		loop.run(func() { encodeView = captureView(request) })
 		encoded, err := encodeView()
 		if err != nil {
 			panic(http.ErrAbortHandler) // The caller sees an incomplete body.
@@ -33,13 +34,19 @@ func newViewHandler(loop eventRunner, captureView func(*model.PartitionID) viewE
 	}
 }
 
-func (s *nodeServer) captureView(partition *model.PartitionID) viewEncoder {
-	view := s.node.GetView(partition)
+// captureView gives a command that lacks the cluster's version only that version, so that it refuses to report. It would take a view
+// that it cannot decode for a node that is down.
+func (s *nodeServer) captureView(request api.Request) viewEncoder {
+	view := s.node.GetView(request.Partition)
+	if held := view.Dump.Definition; held.HasVersion(max(request.MaxVersion, model.MinClusterVersion) + 1) {
+		definition := &model.Definition{Revision: held.Revision, Version: held.Version, Origin: held.Origin}
+		view = &wire.NodeView{HasLease: view.HasLease, Dump: wire.RecordDump{Address: view.Dump.Address, Definition: definition}}
+	}
 	return func() ([]byte, error) { return model.Append(nil, view), nil }
 }
 
-func (s *metaServer) captureView(partition *model.PartitionID) viewEncoder {
-	return s.service.CaptureView(partition, s.member.ReplayLog)
+func (s *metaServer) captureView(request api.Request) viewEncoder {
+	return s.service.CaptureView(request.Partition, s.member.ReplayLog)
 }
 
 func (s *metaServer) serveMemberReport(writer http.ResponseWriter, _ *http.Request) {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/network/porttest"
 	"github.com/pinecrest-freight/salvor/internal/operator/admin"
 	"github.com/pinecrest-freight/salvor/internal/tools/local/localtest"
 )
@@ -121,6 +122,31 @@ func (c *rollingCluster) verifyUpgrade(firstNames []string) {
 	c.cutPower()
 	c.verifyLoads()
 	c.verifyCommands(c.oldBinary)
+	c.verifyOldCommandWithoutQuorum()
+}
+
+// verifyOldCommandWithoutQuorum adds the cluster ports, which the old binary cannot decode, and ends the quorum.
+func (c *rollingCluster) verifyOldCommandWithoutQuorum() {
+	former := c.readClusterFile()
+	for _, name := range slices.DeleteFunc(c.listProcesses(), func(name string) bool { return !isNode(name) }) {
+		_, port, _ := strings.Cut(porttest.ReserveAddress(c.t), ":")
+		c.writeClusterFile(strings.Replace(c.readClusterFile(), "name: "+name+",", "name: "+name+", cluster_client_port: "+port+",", 1))
+		c.binary = c.newBinary
+		c.failNode(name, false)
+		c.waitUntil(name+" has a cluster port", func() string {
+			_, output := c.runCommand(nil, "status")
+			return describeUnless(strings.Contains(output, `"cluster_client_port":`+port+","), output)
+		})
+	}
+	c.writeClusterFile(former)
+	c.endProcess("m0", syscall.SIGKILL)
+	c.endProcess("m1", syscall.SIGKILL)
+	c.binary = c.oldBinary
+	c.waitUntil("the old command refuses the cluster version", func() string {
+		exitCode, output := c.runCommand(nil, "status")
+		require.NotContains(c.t, output, `"provisional":true`)
+		return describeUnless(exitCode != 0 && strings.Contains(output, "supports versions"), output)
+	})
 }
 
 // verifyMixedCluster fails over from, and rebuilds, a new node and an old one, and recovers from a power cut.

@@ -60,7 +60,7 @@ func (c *Client) GetMemberView(ctx context.Context, member config.Meta, partitio
 
 // GetNodeView is GetMemberView for a node.
 func (c *Client) GetNodeView(ctx context.Context, node config.Node, partition *model.PartitionID, timeout time.Duration) ([]byte, error) {
-	return c.askProcess(ctx, c.nodeTransport, node.Address, api.PathView, api.Request{Partition: partition}, timeout)
+	return c.askProcess(ctx, c.nodeTransport, node.Address, api.PathView, api.Request{Partition: partition, MaxVersion: model.MaxClusterVersion}, timeout)
 }
 
 func (c *Client) askProcess(
