@@ -66,7 +66,7 @@ func TestWaiverDestroysNothingThatTheArchiveHas(t *testing.T) {
 		s.Store.Filter = nil
 		s.dropReplica(s.a) // Its requests still hang.
 		s.startNodes(s.a)
-		s.requireNoDestroyedKey(s.ListCalls()[initialWriteCount+2 : initialWriteCount+400]) // The first two keys have later writes.
+		s.requireArchivedHistory()
 	})
 }
 
@@ -210,7 +210,7 @@ func TestPrimaryWithoutTheMountDestroysNothingByAnInheritedApproval(t *testing.T
 		s.killNodes(s.Nodes...)
 		s.unmountStore()
 		s.startNodes(s.Nodes...)
-		s.requireNoDestroyedKey(s.ListCalls()[initialWriteCount+2 : initialWriteCount+400]) // The first two keys have later writes.
+		s.requireArchivedHistory()
 	})
 }
 

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -46,6 +47,16 @@ func TestRunningPrimaryLosesTheMountAfterAnApproval(t *testing.T) {
 		s.unmountStore()
 		s.startNodes(s.a)
 		s.waitUntilHealthy()
-		s.requireNoDestroyedKey(s.ListCalls()[initialWriteCount+2 : initialWriteCount+400]) // The first two keys have later writes.
+		s.requireArchivedHistory()
 	})
+}
+
+// requireArchivedHistory is requireNoDestroyedKey for writeArchivedHistory, whose first two keys were overwritten and deleted.
+func (s *scenario) requireArchivedHistory() {
+	s.t.Helper()
+	calls := s.ListCalls()
+	writes, overwrite := calls[initialWriteCount:][:400], calls[initialWriteCount+400]
+	require.Equal(s.t, writes[0].Key, overwrite.Key)
+	s.requireNoDestroyedKey(slices.Concat(calls[:initialWriteCount], writes[2:], []*sim.Call{overwrite}))
+	s.requireAbsent(writes[1])
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/vfs"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
@@ -56,6 +57,17 @@ func (s *scenario) requireRepairWithoutDeletion(writes []*sim.Call) {
 	require.Empty(s.t, s.GetRecord(0).Deletions)
 	s.requireValues(writes...)
 	s.verifyRecovery(0)
+}
+
+// finalizeUpgradeAfterRecovery permits the replay of the keys that an approval has masked before model.MaskVersion.
+func (s *scenario) finalizeUpgradeAfterRecovery() {
+	s.t.Helper()
+	if !s.GetState().Definition.HasVersion(model.MaskVersion) {
+		s.Run(observationPeriod)
+		s.waitUntilHealthy()
+		_, err := sim.RunCommand(s.Cluster, (*meta.Leader).FinalizeUpgrade)
+		require.NoError(s.t, err)
+	}
 }
 
 func selectSalvageReplies(batch *wire.Replication) bool {
@@ -118,7 +130,7 @@ func TestApprovalDestroysNothingThatARunningNodeHas(t *testing.T) {
 
 // The primary's own repair is the only attempt that can show that c has the block.
 func TestApprovalDestroysNothingOfAHolderThatFailsToSendTheBlock(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
+	runInBothVersions(t, func(s *scenario) {
 		s.SetValueSize(tableValueSize)
 		writes := s.writeTable(20)
 		s.waitUntil("every copy has the table", func() bool { return s.c.GetReplica(0).GetManifest().Position == s.getManifest().Position })
@@ -130,6 +142,7 @@ func TestApprovalDestroysNothingOfAHolderThatFailsToSendTheBlock(t *testing.T) {
 		s.approveLoss(0, s.diagnosePartition(0).Loss)
 		s.Run(pendingPeriod)
 		s.restoreNetwork()
+		s.finalizeUpgradeAfterRecovery()
 		s.requireNoDestroyedKey(writes)
 	})
 }

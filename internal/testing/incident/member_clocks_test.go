@@ -105,7 +105,7 @@ func TestExpiredKeyStaysHiddenWhenTheLaterClockFallsSilent(t *testing.T) {
 }
 
 func TestSilentMemberDoesNotVoteWithItsFormerClock(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
+	runInBothVersions(t, func(s *scenario) {
 		s.configureMembers("member0:1")
 		s.SetFollowerClocks(sim.FollowerClock{}, sim.FollowerClock{Error: year})
 		_, live := s.restartWithOneRack(0)

@@ -26,7 +26,7 @@ func (s *scenario) failOverAndRejoin() {
 
 // The probes of its peers may get the primary fenced before it asks to drop them.
 func TestIncident18FencedPrimaryIgnoresLateAcks(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
+	runInBothVersions(t, func(s *scenario) {
 		lastWrite := s.writeKey()
 		acks := interceptMessages(s, anyAddress, s.a.Address(), sim.Hold, func(batch *wire.Replication) bool {
 			return hasAck(batch) && batch.Acks[0].Prepared > lastWrite.Response.Decree
@@ -86,7 +86,7 @@ func TestIncident19EvidenceExpiresWithItsEpoch(t *testing.T) {
 }
 
 func TestIncident20PrimaryAwaitsLearnerWhileAdditionMayCommit(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
+	runInBothVersions(t, func(s *scenario) {
 		s.dropReplica(s.b)
 		lastWrite := s.writeKey()
 		addition := interceptMessages(s, s.a.Address(), sim.Meta, sim.Deliver, selectChange(wire.ChangePromote))

@@ -12,7 +12,7 @@ import (
 )
 
 func TestShorterIsolationTimeoutDoesNotEndTheTimeWindowEarlier(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
+	runInBothVersions(t, func(s *scenario) {
 		timeout := s.Config.Settings.IsolationTimeout
 		for _, node := range s.Nodes {
 			s.cutFromMeta(node)

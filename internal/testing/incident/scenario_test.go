@@ -91,6 +91,14 @@ func runWithAndWithoutMarks(t *testing.T, script func(s *scenario, hasMarks bool
 	}
 }
 
+// runInBothVersions is runScript before and after `salvor upgrade finalize`.
+func runInBothVersions(t *testing.T, script func(*scenario)) {
+	t.Parallel()
+	for _, version := range []model.ClusterVersion{model.MinClusterVersion, model.MaxClusterVersion} {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { runScript(t, sim.Options{Version: version}, script) })
+	}
+}
+
 // runScenario runs script on a healthy cluster, and then requires that no safety check has failed. Unless
 // options.Configure shortens ProgressInterval, no committed point is saved, so the floor cannot mask a guard.
 func runScenario(t *testing.T, options sim.Options, script func(*scenario)) {

@@ -106,6 +106,12 @@
   replacement: 'return table.RecordOmitted'
   package: testing/incident
   test: TestCopyThatPredatesTheTableOfADeletionLosesOnlyItsKeys
+- name: key_set_is_complete
+  file: storage/engine/deleted_keys.go
+  text: 'done(isComplete)'
+  replacement: 'done(true)'
+  package: storage/engine
+  test: TestKeySetBesideAnotherLostBlockKeepsEveryIntactKey
 - name: unreadable_missed_deletion_is_lost
   file: storage/engine/missed_deletion.go
   text: 'append(j.unreadable, parts...)'
