@@ -136,6 +136,7 @@ The files that this index omits record bugs. Those named `row-NNN-*` carry the n
 - [promises](promises.md), [promises-of-version-5](promises-of-version-5.md), [promise-check](promise-check.md): a check of the binary that shares no code with it.
 - [mutations](mutations.md), [ci-lanes-and-shared-mutant-binaries](ci-lanes-and-shared-mutant-binaries.md): a table of removed guards, and CI in lanes.
 - [tests-in-simulated-time](tests-in-simulated-time.md): whole servers under `testing/synctest`, and CI without stages.
+- [review-of-changed-tests-of-version-6](review-of-changed-tests-of-version-6.md), [row-7001](row-7001-position-that-only-damage-shows.md): a non-author's verdicts on changed tests, and on one oracle.
 - [golden-directories](golden-directories.md): archives of whole clusters from each release.
 
 ## Measurement
