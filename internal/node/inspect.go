@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/storage/table"
@@ -55,9 +56,10 @@ type BadTable struct {
 	DegradedBlocks []int64 `json:"degraded_blocks"`
 }
 
-// offlineDriver is the Driver of a node that never runs. Only a truncation calls it, for its timestamp.
+// offlineDriver is the Driver of a node that never runs. A replay only reads its clocks.
 type offlineDriver struct{ Driver }
 
+func (offlineDriver) Now() time.Duration { return 0 }
 func (offlineDriver) GetWallTime() int64 { return 0 }
 
 // Inspect loads a data directory as Start does, and writes nothing to it.

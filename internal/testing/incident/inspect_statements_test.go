@@ -2,6 +2,7 @@ package incident
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,6 +38,20 @@ func TestInspectProvesNoCopyThatOthersMayHaveSuperseded(t *testing.T) {
 		complete := decide(s.a, s.b)
 		require.Equal(s.t, recovery.VerdictProven, complete.Verdict)
 		require.Equal(s.t, write.Response.Decree, complete.RecoveryPoint.Decree)
+	})
+}
+
+func TestInspectReadsTheDiskOfANodeThatHasServedTheFeed(t *testing.T) {
+	runScript(t, sim.Options{}, func(s *scenario) {
+		consumer := s.StartFeed()
+		s.Run(time.Second)
+		write := s.writeKey()
+		s.waitUntil("the feed has the write", func() bool { return len(consumer.Events) > 0 })
+		s.waitForIdleDisks()
+		s.killNodes(s.Nodes...)
+		report, err := inspect.BuildReport(s.inspectNodes(s.a, s.b), s.Config)
+		require.NoError(s.t, err)
+		require.Equal(s.t, write.Response.Decree, report.Partitions[0].RecoveryPoint.Decree)
 	})
 }
 
