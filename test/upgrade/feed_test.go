@@ -4,25 +4,26 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/stretchr/testify/require"
 )
 
-// verifyFeedBesideAnOldNode finishes the upgrade while the decommissioned n3 still runs the old binary, which then exits.
+// verifyFeedBesideAnOldNode finishes the upgrade while the decommissioned n3 still runs the old binary, which cannot follow it.
 func (c *rollingCluster) verifyFeedBesideAnOldNode() {
 	c.waitForSuccess("decommission n3")
 	c.restartProcesses(c.newBinary, slices.DeleteFunc(c.listProcesses(), func(name string) bool { return name == "n3" })...)
 	c.binary = c.newBinary
 	old := c.processes["n3"]
 	delete(c.processes, "n3")
-	defer old.Process.Kill() //nolint:errcheck // It has exited, unless the test fails.
+	defer old.Process.Kill() //nolint:errcheck // It may have exited.
 	c.waitForSuccess("upgrade finalize")
 	c.waitUntil("n3 has refused the cluster version", func() string {
 		log, err := os.ReadFile(filepath.Join(c.directory, "n3", "log"))
 		require.NoError(c.t, err)
-		return describeUnless(strings.Contains(string(log), fmt.Sprint("the cluster has version ", currentVersion)), string(log))
+		return describeUnless(refusalPattern.Match(log), string(log))
 	})
 
 	// Separate files keep a warning from splitting an event.
@@ -57,3 +58,6 @@ func (c *rollingCluster) verifyFeedBesideAnOldNode() {
 		return describeUnless(len(missing) == 0, fmt.Sprint(len(missing), " missing values, and the warnings ", readOutput(warnings)))
 	})
 }
+
+// refusalPattern matches the two ways in which the old binary meets the new version: in the definition, or in an unknown field.
+var refusalPattern = regexp.MustCompile(`the cluster has version \d+, and program|it needs a newer program`)

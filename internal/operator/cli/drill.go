@@ -57,7 +57,7 @@ SCENARIO is a YAML file, or one of: ` + strings.Join(drill.ListBuiltIns(), ", ")
 		scenario.Archive = scenario.Archive || *hasArchive
 		spec := &scenario.Cluster
 		spec.Nodes, spec.Partitions = nodes.getOrDefault(spec.Nodes), partitions.getOrDefault(spec.Partitions)
-		if options.Executable != "" {
+		if options.IsOtherBuild = options.Executable != ""; options.IsOtherBuild {
 			spec.KeyHash = cmp.Or(spec.KeyHash, new(model.KeyHashCRC32))
 		}
 		spec.KeyHash = cmp.Or(keyHash.value, spec.KeyHash)

@@ -38,6 +38,8 @@ type Options struct {
 	TLS bool
 	// Executable is the salvor binary. The default is the running one.
 	Executable string
+	// IsOtherBuild is set if Executable may be an earlier release. The nodes then have no cluster ports.
+	IsOtherBuild bool
 	// Throttle applies to a rebuild step. The default is ThrottleController.
 	Throttle string
 	// Progress receives one line for each step.
@@ -109,6 +111,7 @@ func runOnFreshCluster(
 	}
 	clusterOptions := scenario.Cluster.buildOptions()
 	clusterOptions.Executable, clusterOptions.Foreground, clusterOptions.TLS = options.Executable, true, options.TLS || scenario.TLS
+	clusterOptions.OmitsClusterPorts = options.IsOtherBuild
 	if scenario.Archive {
 		clusterOptions.Settings.Archive = d.getArchiveURL()
 	}

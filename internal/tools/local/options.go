@@ -42,6 +42,8 @@ type Options struct {
 	TLS bool
 	// Executable is the salvor binary. The default is the running one.
 	Executable string
+	// OmitsClusterPorts leaves out cluster_client_port, which the last release refuses.
+	OmitsClusterPorts bool
 	// Foreground makes the launched processes die with this one, even if it receives SIGKILL.
 	Foreground bool
 }
@@ -69,6 +71,11 @@ func (o Options) buildConfig(getPort func(index int) int) (*config.Cluster, erro
 	cluster.Recovery, cluster.Settings = o.Recovery, scaleSettings(cluster.Settings, o.Nodes).ApplyOverrides(o.Settings)
 	cluster.KeyHash = *cmp.Or(o.KeyHash, &cluster.KeyHash)
 	cluster.AddLoopbackProcesses(o.Metas, o.Nodes, o.Racks, getPort)
+	if o.OmitsClusterPorts {
+		for index := range cluster.Nodes {
+			cluster.Nodes[index].ClusterClientPort = 0
+		}
+	}
 	return cluster, cmp.Or(cluster.SpreadOverZones(o.Zones), cluster.SpreadOverHosts(o.Hosts))
 }
 
