@@ -3,17 +3,16 @@
 
 # The tests of these lanes wait in real time, so each lane has its cores to itself. An entry is NAME:CORE_COUNT. The lanes
 # start as cores become free, the earlier ones first, so the list begins with the longest.
-readonly realtime_lanes=(
-	overload:4 race_processes:8 promises:12 realtime_mutants:4 goldens:4
-	upgrade:12 race_tools:4 processes:8 runbook:8 race_drills:8 drills:8 clients:4 tools:4
-)
+readonly realtime_lanes=(overload:4 race_processes:8 promises:12 realtime_mutants:4 race_tools:4 upgrade:12 race_drills:8)
 # The results of these lanes do not depend on their speed. They run at once, on the CPU time that the other lanes leave.
-readonly background_lanes=(mutants simulations race units static)
+readonly background_lanes=(mutants simulations race static)
+# This lane mixes both kinds of tests, so it runs last and alone.
+readonly final_lane=tests
 
 readonly last_release=e2314da2
 # Packages that have no goroutines or only drive other processes, in which the race detector can find nothing.
 readonly sequential_packages='/(spec|test/(clients|kernel|mutation|runbook|upgrade)|model|config|wire|node|replica|state|planner|report|placement|recovery|damage|incident|sim)$'
-# Packages that have a lane of their own. Those of the first list wait in real time.
+# Packages whose race tests or seeds have a lane of their own. Those of the first list wait in real time.
 readonly cluster_packages='/(drill|test/(clients|kernel|process|promises|runbook|upgrade|writes))$'
 readonly simulation_packages='/(incident|sim)$'
 # The other packages that wait in real time. Any further package must use simulated time.
@@ -44,8 +43,10 @@ run_static_lane() {
 	run_step golangci-lint run ./...
 }
 
-run_units_lane() {
-	run_step test_matching_packages . "$cluster_packages|$simulation_packages|$tool_packages" -p $(((core_count + 3) / 4))
+# run_tests_lane runs the README's test command. GOMAXPROCS limits both the packages that run at once and the threads of each.
+run_tests_lane() {
+	run_step configure_kernel_tests
+	run_step env GOMAXPROCS=$(((core_count + 2) / 3)) go test ./... -timeout 1h
 }
 
 # run_simulations_lane runs all seeds, of which `go test ./...` runs a sample.
@@ -68,37 +69,12 @@ run_realtime_mutants_lane() {
 	run_step go test ./test/mutation -apply -run Guard -packages "$cluster_packages|$tool_packages" -timeout 1h
 }
 
-run_processes_lane() {
-	run_step go test ./test/process ./test/promises ./test/writes -p 1 -timeout 1h
-}
-
 run_race_processes_lane() {
 	run_step go test ./test/process ./test/promises ./test/writes -race -p 1 -timeout 1h
 }
 
-run_drills_lane() {
-	run_step test_in_new_session ./internal/tools/drill -timeout 1h
-}
-
 run_race_drills_lane() {
 	run_step test_in_new_session ./internal/tools/drill -race -timeout 1h
-}
-
-run_runbook_lane() {
-	run_step configure_kernel_tests
-	run_step test_in_new_session ./test/runbook ./test/kernel -p 1 -timeout 1h
-}
-
-run_goldens_lane() {
-	run_step go test ./test/upgrade -timeout 1h
-}
-
-run_clients_lane() {
-	run_step go test ./test/clients -timeout 1h
-}
-
-run_tools_lane() {
-	run_step test_matching_packages "$tool_packages" '^$' -p 2
 }
 
 run_race_tools_lane() {

@@ -45,6 +45,7 @@ storing the ID earlier only moves it. A fix must exchange an ID that has a run b
 
 The stages kept the lanes that compute from those that wait in real time, and left most cores idle during the latter. Now the former run with `SCHED_IDLE` on all cores but those of
 the busy loops. Dividing the cores in two was rejected for the same idleness. The mutants are divided likewise, and a test with all guards has no timeout there.
+The first form also split `go test ./...` into seven lanes. A review noted that nothing then ran the README's command as users do, so that is one lane again, after all others.
 
 | Part | Cores | Time |
 | --- | --- | --- |
