@@ -42,7 +42,7 @@ Deleted: the awaited copies with their causes in the evidence and the diagnosis,
 the end of an inherited approval, the revocation of a waiver, and the simulation's oracle of needless deletions.
 Without tests and generated code, the change deletes 388 lines and adds 1,027, of which about 370 search the archive. `node/approval` has 634 lines instead of 484, `node/deletion` 648 instead of 496, and `node/salvage` 528 instead of 600.
 
-One last attempt stays, because a repair spares the replay. So do `-noarchive` and the leader's refusal under a primary without access: before the finalization no search runs, and the search
+One last attempt stays, because a repair spares the replay. So do `-noarchive` and the leader's refusal under a primary without access: the search
 ends after 14 days. The quorum for a deletion stays for [row 4305](row-4305-unheard-approval-is-undone.md).
 
 **Cost.** A running copy that fails for longer than the last attempt now causes absent keys and a replay, where the approval used to wait. A partition with a deletion lists its archive once a minute for 14 days, and keeps its deletes.
@@ -64,3 +64,11 @@ left a copy of the older table unproven for every key. The leader now decides th
 
 `TestCopyThatCompletesTheQuorumRepairsAnApprovedBlock` failed in 3 of 12 seeds, also before this change: the last repair and the last round of salvage attempts waited for a node that was down, so the deletion took 1.2 to 4.2 s,
 by the phase of the periodic repair. Both now skip such nodes. Skipping them in the salvage alone changed nothing.
+
+An independent test found that any lost write of a key, even an older one, made its masked value `superseded`, so that a purge destroyed it. A masked key is kept history, on which lost writes build. It is now replayed first, and is never
+`superseded` (`TestLostWritesAreOrderedAgainstAMaskedKey`).
+
+A review found that the waits were also gone before the finalization, when a deletion cannot store its last writes. A copy that had only the entries was then `undecidable`, where e2314da2 had waited for it.
+So no deletion is requested or recorded before cluster version 6 (`TestApprovalDeletesNothingBeforeTheFinalization`). Keeping the waits for that version would have kept the whole former mechanism.
+
+The search first skipped each key whose record was newer than the deletion, so `SALVOR.ACCEPT` or an expiry hid a collection's masked elements from it. Only a replay, an assignment or a delete now does (`TestArchiveSearchKeepsAKeyThatWasNotReplaced`).

@@ -219,6 +219,8 @@ type Recovery struct {
 	InProgress int `json:"in_progress"`
 	// ApprovalPending is set if the request named a partition, and that still has an approved lost block.
 	ApprovalPending bool `json:"approval_pending,omitempty"`
+	// AwaitsUpgrade is set if ApprovalPending lasts until the upgrade is finalized.
+	AwaitsUpgrade bool `json:"awaits_upgrade,omitempty"`
 	// ApprovalEnded is set if the request named a partition, and a block of its last approval is lost and no longer approved.
 	ApprovalEnded bool `json:"approval_ended,omitempty"`
 	// HasNewReport is set if the request repeated a stored approval, and the partition had a loss report that it does not cover.
@@ -228,6 +230,9 @@ type Recovery struct {
 	// ArchiveError is the failure of one node to read the archive.
 	ArchiveError string `json:"archive_error,omitempty"`
 }
+
+// DeletionAwaitsUpgradeMessage is in the reason of a partition whose approved blocks stay lost before model.MaskVersion.
+const DeletionAwaitsUpgradeMessage = "the deletion needs cluster version 6: run 'salvor upgrade finalize'"
 
 // ArchiveWaiverSuffix ends the token of a report of lost blocks that warns of an unread archive. Its approval deletes them even if
 // the archive does not answer.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -40,9 +41,9 @@ func verifyRelease(t *testing.T, binary, commit string) {
 				if golden.finishRecovery != nil {
 					golden.finishRecovery(c)
 				}
-				c.verifyGoldenDirectory(restartProcesses, runsBootstrap)
+				isFinalized := c.verifyGoldenDirectory(restartProcesses, runsBootstrap)
 				c.requireOutputs(map[string]any{"status": map[string]any{
-					"cluster_version": map[bool]float64{false: lastVersion, true: currentVersion}[runsBootstrap],
+					"cluster_version": map[bool]float64{false: lastVersion, true: currentVersion}[isFinalized],
 				}})
 				c.requireOutputs(map[string]any{"settings": map[string]any{"settings": map[string]any{"isolation_timeout": "5s"}}})
 			})
@@ -94,7 +95,8 @@ func (c *cluster) readExpectation() (expected expectation) {
 
 // verifyGoldenDirectory requires the recorded state, also after a scrub, new tables and a restart. It then approves the
 // remaining losses, and requires a cluster without damage. With finalizes, the last writes and restart follow "salvor upgrade finalize".
-func (c *cluster) verifyGoldenDirectory(restartProcesses func(), finalizes bool) {
+// It also finalizes if the diagnosis asks for that, and reports whether it has.
+func (c *cluster) verifyGoldenDirectory(restartProcesses func(), finalizes bool) (isFinalized bool) {
 	expected := c.readExpectation()
 	requireExpectedState := func() {
 		c.requireReplies(expected.Replies)
@@ -138,12 +140,16 @@ func (c *cluster) verifyGoldenDirectory(restartProcesses func(), finalizes bool)
 			}
 		}
 		_, output := c.runCommand(nil, "diagnose")
+		if strings.Contains(output, "salvor upgrade finalize") && !isFinalized {
+			c.waitForSuccess("upgrade finalize")
+			isFinalized = true
+		}
 		return describeUnless(len(diagnosed) == 0, output)
 	})
 	maps.Copy(expected.Replies, expected.RepliesAfterApproval)
 	expected.DeadCount, expected.OutputsBeforeApproval = 0, nil
 	requireExpectedState()
-	if finalizes {
+	if finalizes && !isFinalized {
 		c.waitForSuccess("upgrade finalize")
 	}
 	writeKeys(generateValues(keyPrefix, keyCount, 7, "overwritten"))
@@ -154,4 +160,5 @@ func (c *cluster) verifyGoldenDirectory(restartProcesses func(), finalizes bool)
 	c.requireSuccess(nil, "scrub")
 	c.requireSuccess(nil, "diagnose")
 	c.requireScan(expected.Replies)
+	return isFinalized || finalizes
 }

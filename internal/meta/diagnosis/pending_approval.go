@@ -34,6 +34,9 @@ func (s *Surveyor) describePendingApproval(found *Evaluation, diagnosis *api.Par
 	if found.Record.Sealed {
 		reason += "; the deletion waits until the partition is writable"
 	}
+	if !s.GetDefinition().HasVersion(model.MaskVersion) {
+		reason += "; " + api.DeletionAwaitsUpgradeMessage
+	}
 	if found.Decision.Loss != nil {
 		diagnosis.Reason += "; " + reason
 		return nil

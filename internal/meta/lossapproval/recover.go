@@ -81,7 +81,8 @@ func (a *Approver) checkApprovedBlocks(partition model.PartitionID, result api.R
 		})
 		result.ApprovalEnded = a.hasEndedApproval(&findings[0])
 		hasLostBlocks := func(survivor recovery.Survivor) bool { return len(survivor.LostBlocks) > 0 }
-		if result.ApprovalPending && !record.Sealed {
+		result.AwaitsUpgrade = !a.GetDefinition().HasVersion(model.MaskVersion) && result.ApprovalPending && record.HasApprovalWithoutDeletion()
+		if result.ApprovalPending && !record.Sealed && !result.AwaitsUpgrade {
 			result.InProgress = 1
 		} else if !result.ApprovalPending && !slices.ContainsFunc(survivors, hasLostBlocks) {
 			a.partitions.GetEntry(partition).LostBlocksUntil = a.Now() // The next status agrees with this answer.

@@ -29,6 +29,9 @@ func (p *Planner) planDeletion(record *model.Record, primary *model.Copy) bool {
 		slices.ContainsFunc(request.Deletion.Blocks, func(block model.LostBlock) bool { return !record.IsAccepted(block) }) {
 		return false
 	}
+	if !request.Deletion.IsRetroactive && !p.State.Definition.HasVersion(model.MaskVersion) {
+		return false // The primary runs an earlier program, and no replay could prove the keys of its deletion.
+	}
 	if !p.MayRecordDeletion() {
 		p.setDeadline(p.Now + deletionRetryInterval)
 		return false

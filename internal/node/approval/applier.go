@@ -78,9 +78,10 @@ func (a *Applier) FindUnstagedPage() *model.KeySetPage {
 	return nil
 }
 
-// listApprovedBlocks returns the checkpoint's lost blocks whose loss the record accepts.
+// listApprovedBlocks returns the checkpoint's lost blocks whose loss the record accepts. Before model.MaskVersion it returns none,
+// because no replay could prove the keys of their deletion.
 func (a *Applier) listApprovedBlocks() []model.LostBlock {
-	if len(a.replica.GetRecord().AcceptedBlocks) == 0 {
+	if len(a.replica.GetRecord().AcceptedBlocks) == 0 || !a.env.Identity.Definition.HasVersion(model.MaskVersion) {
 		return nil
 	}
 	lost, ended := a.env.Tables.GetLocatedBlocks(a.partition, a.replica.GetManifest()), a.approvals.ListEndedApprovals()

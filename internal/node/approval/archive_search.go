@@ -207,16 +207,26 @@ func (s *ArchiveSearch) readRecords(source *deletion.LateCopy, read deletion.Pag
 
 // storeRecords moves archived to quarantine if it has a key that is still masked. present holds the partition's records of the same ranges.
 func (s *ArchiveSearch) storeRecords(mask *searchedMask, late *deletion.LateCopy, archived deletion.Page, present []model.Entry) {
-	decreesByKey := map[string]model.Decree{}
+	// A key is settled by a replay, or by a later assignment or delete. Any other write has built on its absence, or on the rest of a collection.
+	isKept, isSettled := map[string]bool{}, map[string]bool{}
 	for index := range present {
 		for _, operation := range present[index].Operations() {
-			decreesByKey[string(operation.Key)] = present[index].Decree
+			owner, incarnation, name, isOwned := model.ParseElementKey(operation.Key)
+			switch {
+			case present[index].Decree <= mask.Through:
+				isKept[string(operation.Key)] = true
+			case isOwned && incarnation == 0 && !model.IsUserKey(name):
+				isSettled[string(owner)] = true
+			case !isOwned && !operation.Type.IsCollection() && operation.Inheritance.Value == 0:
+				isSettled[string(operation.Key)] = true
+			}
 		}
 	}
+	ranges := model.JoinBlockKeys(mask.Blocks)
 	isMasked := func(record model.Entry) bool {
 		for _, operation := range record.Operations() {
-			if _, isPresent := decreesByKey[string(operation.Key)]; !isPresent && operation.Type != model.TypeNone && operation.Type != model.TypeOutcome &&
-				decreesByKey[string(model.GetOwner(operation.Key))] <= mask.Through && (mask.keys == nil || table.IsKeyDeleted(mask.keys, operation.Key)) {
+			if key := operation.Key; operation.Type != model.TypeNone && operation.Type != model.TypeOutcome && ranges.Contains(key) &&
+				!isKept[string(key)] && !isSettled[string(model.GetOwner(key))] && (mask.keys == nil || table.IsKeyDeleted(mask.keys, key)) {
 				return true
 			}
 		}

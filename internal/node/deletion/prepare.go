@@ -21,9 +21,7 @@ func (s *Set) PrepareDeletion(blocks []model.LostBlock, done func(*model.Deletio
 			return
 		}
 		deletion := s.newDeletion(blocks, segments)
-		if s.env.Identity.Definition.HasVersion(model.MaskVersion) {
-			deletion.LastWrites, deletion.Time = findLastWrites(manifest, deletion.Blocks), s.env.GetWallTime()
-		}
+		deletion.LastWrites, deletion.Time = findLastWrites(manifest, deletion.Blocks), s.env.GetWallTime()
 		readable := table.HideLostBlocks(manifest, deletion.Blocks, getGapKind(deletion), deletion.FilterSegments...)
 		ballot := s.replica.GetBallot()
 		s.env.Tables.DescribeDeletedKeys(s.partition, readable, deletion.Blocks, func(sets []model.DeletedKeySet) {

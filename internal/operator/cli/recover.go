@@ -120,7 +120,9 @@ func printRecovery(output io.Writer, recovery *api.Recovery, elapsed time.Durati
 	if recovery.InProgress > 0 {
 		fmt.Fprintf(output, "Still in progress: %s%s.\n", formatCount(recovery.InProgress, "partition"), formatArchiveError(recovery))
 	}
-	if recovery.ApprovalPending {
+	if recovery.AwaitsUpgrade {
+		fmt.Fprintln(output, "The approval is not in effect yet, and its keys answer DAMAGED: "+api.DeletionAwaitsUpgradeMessage+".")
+	} else if recovery.ApprovalPending {
 		fmt.Fprintln(output, "The approval is not in effect yet: its keys answer DAMAGED until the partition is writable and has applied it.")
 	}
 	if recovery.ApprovalEnded {

@@ -3,12 +3,14 @@ package replay
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/kv/command"
 	"github.com/pinecrest-freight/salvor/internal/model"
+	"github.com/pinecrest-freight/salvor/internal/network/router"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -18,6 +20,7 @@ import (
 
 const (
 	unprovenMaskReason      = "no item is proven to have the last write of the key before the loss of its block, so this value may be stale"
+	unorderedMaskReason     = "the key also has a lost write, which the replay cannot order after its masked value"
 	partialCollectionReason = "a part of the collection is in a lost block of the item"
 	changedCollectionReason = "the collection has changed since the item was written, or was deleted"
 )
@@ -30,6 +33,8 @@ type maskedKey struct {
 	// masking is the highest one of the records, and through is that of the mask.
 	masking api.Masking
 	through model.Decree
+	// hasLostHeader is set if the item has the collection only with the effect of a lost write.
+	hasLostHeader bool
 }
 
 // maskID identifies an api.Mask within the partition.
@@ -63,7 +68,7 @@ func (k *maskedKey) isComplete() bool {
 // compareUse prefers a later deletion, which has masked any replay of an earlier one, unless only the earlier one has a proof.
 func (k *maskedKey) compareUse(other *maskedKey) int {
 	getRank := func(key *maskedKey) int {
-		if key.masking != api.MaskingProven {
+		if key.masking != api.MaskingProven || key.hasLostHeader {
 			return 0
 		} else if !key.isComplete() {
 			return 1
@@ -73,12 +78,14 @@ func (k *maskedKey) compareUse(other *maskedKey) int {
 	return cmp.Or(cmp.Compare(getRank(k), getRank(other)), cmp.Compare(k.through, other.through), cmp.Compare(k.record.TableDecree, other.record.TableDecree))
 }
 
-// replayMaskedKeys follows replayWrites. It reports false if the cluster cannot tell the masked keys.
-func (r *lossReplay) replayMaskedKeys(ctx context.Context) (hasMasks bool, err error) {
+// replayMaskedKeys only reports the approved blocks if the cluster cannot tell their keys, or the credential may send no transaction.
+func (r *lossReplay) replayMaskedKeys(ctx context.Context) error {
 	keys := maskedKeys{best: map[string]*maskedKey{}, omitted: map[maskID][]api.KeyRange{}, unread: map[maskID][]api.KeyRange{}}
 	for _, item := range r.Items {
-		if hasMasks, err = r.readMaskedKeys(ctx, item, &keys); err != nil || !hasMasks {
-			return false, err
+		if hasMasks, err := r.readMaskedKeys(ctx, item, &keys); err != nil {
+			return err
+		} else if !hasMasks {
+			return r.reportApprovedBlocks()
 		}
 	}
 	var transactions []*lostTransaction
@@ -87,8 +94,10 @@ func (r *lossReplay) replayMaskedKeys(ctx context.Context) (hasMasks bool, err e
 			transactions = append(transactions, r.newMaskedTransaction(key))
 		}
 	}
-	if err := r.replayTransactions(ctx, transactions); err != nil {
-		return true, err
+	if err := r.replayTransactions(ctx, transactions); errors.Is(err, router.ErrForbidden) {
+		return r.reportApprovedBlocks()
+	} else if err != nil {
+		return err
 	}
 	maps.Copy(keys.unread, keys.omitted)
 	var damaged []api.KeyRange
@@ -96,7 +105,7 @@ func (r *lossReplay) replayMaskedKeys(ctx context.Context) (hasMasks bool, err e
 		damaged = api.MergeKeyRanges(damaged, ranges)
 	}
 	slices.SortFunc(damaged, func(a, b api.KeyRange) int { return slices.Compare(a.Start, b.Start) })
-	return true, r.reportBlocks(damaged)
+	return r.reportBlocks(damaged)
 }
 
 // readMaskedKeys adds the keys of item to keys.
@@ -116,8 +125,12 @@ func (r *lossReplay) readMaskedKeys(ctx context.Context, item api.QuarantineItem
 		}
 		cursor, mask, omitted = page.Cursor, page.Mask, api.MergeKeyRanges(omitted, page.Omitted)
 		for _, write := range page.Writes {
+			isLost := write.TableDecree != 0 && r.findLossOfWrite(item.LastBallot, write.TableDecree) != nil && item.FindCheckpointLoss(r.Approvals) != nil
+			if isLost {
+				write.Masking = "" // replayWrites gives it an outcome.
+			}
 			if key := read[string(write.Key)]; !write.IsOwnedRecord() {
-				read[string(write.Key)] = &maskedKey{record: write, masking: write.Masking, through: mask.Through}
+				read[string(write.Key)] = &maskedKey{record: write, masking: write.Masking, through: mask.Through, hasLostHeader: isLost}
 			} else if key != nil && write.Operation == api.OperationElement && write.Incarnation == key.record.Incarnation {
 				key.addElement(&write)
 			}
@@ -163,8 +176,8 @@ func (r *lossReplay) newMaskedTransaction(key *maskedKey) *lostTransaction {
 		t.request.Commands = append(t.request.Commands, newExpiryCommand(record.Key, record.ExpiresAt))
 	}
 	switch {
-	case r.hasLostWrite[string(record.Key)]:
-		t.outcome = OutcomeSuperseded
+	case r.hasLostWrite[string(record.Key)] || key.hasLostHeader:
+		t.withholdTransaction(model.ReplayLookup, OutcomeUndecidable, unorderedMaskReason)
 	case key.masking != api.MaskingProven:
 		t.withholdTransaction(model.ReplayLookup, OutcomeUndecidable, unprovenMaskReason)
 	case !key.isComplete():

@@ -12,6 +12,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -127,7 +128,7 @@ type lossReplay struct {
 	orderedKeys map[string]bool
 	// resends is sorted by decree.
 	resends []resend
-	// hasLostWrite holds the keys for which replayWrites has reported a write, if an approval has lost a block.
+	// hasLostWrite holds the keys for which replayWrites has reported a write, if it has preceded replayMaskedKeys.
 	hasLostWrite map[string]bool
 }
 
@@ -135,29 +136,34 @@ type lossReplay struct {
 // of the newest approval: a later approval may lose earlier decrees.
 func Run(ctx context.Context, options *Options) error {
 	r := &lossReplay{Options: new(*options), entriesByKey: map[string][]*candidate{}, orderedKeys: map[string]bool{}, hasLostWrite: map[string]bool{}}
-	hasBlocks := r.findLoss(func(loss *api.Loss) bool { return len(loss.KeyRanges) > 0 }) != nil
+	missing := options.MissingReports
+	if missing != nil && slices.ContainsFunc(options.Items, func(item api.QuarantineItem) bool {
+		return missing.HasBlocks || missing.LastDecree != 0 && min(item.FirstDecree, item.LastDecree) <= missing.LastDecree
+	}) {
+		return cmp.Or(r.replayWrites(ctx), ErrMissingReport)
+	}
+	if r.findLoss(func(loss *api.Loss) bool { return len(loss.KeyRanges) > 0 }) == nil {
+		return r.replayWrites(ctx)
+	}
+	// A masked key is the state on which the later lost writes build, and its replay counts as an earlier one for those.
+	if r.findLoss(func(loss *api.Loss) bool { return loss.LastBallot != 0 || loss.IsOpen() }) == nil {
+		if err := r.replayMaskedKeys(ctx); err != nil {
+			return err
+		}
+		return r.replayWrites(ctx)
+	}
+	// The decrees of another branch do not order a lost write against a masked key.
 	r.Report = func(result Result) error {
 		for _, key := range result.ListKeys() {
-			if hasBlocks && result.Decree != 0 {
-				r.hasLostWrite[string(key)] = true
-			}
+			r.hasLostWrite[string(key)] = true
 		}
 		return options.Report(result)
 	}
 	if err := r.replayWrites(ctx); err != nil {
 		return err
 	}
-	if missing := options.MissingReports; missing != nil && slices.ContainsFunc(options.Items, func(item api.QuarantineItem) bool {
-		return missing.HasBlocks || missing.LastDecree != 0 && min(item.FirstDecree, item.LastDecree) <= missing.LastDecree
-	}) {
-		return ErrMissingReport
-	}
-	if r.Report = options.Report; !hasBlocks {
-		return nil
-	} else if hasMasks, err := r.replayMaskedKeys(ctx); err != nil || hasMasks {
-		return err
-	}
-	return r.reportApprovedBlocks()
+	r.Report = options.Report
+	return r.replayMaskedKeys(ctx)
 }
 
 func (r *lossReplay) replayWrites(ctx context.Context) error {

@@ -58,7 +58,11 @@ func TestCopyBehindASummaryOfDeletionsServesEveryIntactKey(t *testing.T) {
 // At cluster version 3 only the destroyed disks knew the deleted keys, so the range must answer DAMAGED and have a report.
 func TestCopyBehindASummaryOfDeletionsAnswersNothingWrong(t *testing.T) {
 	t.Parallel()
-	runScenario(t, sim.Options{Configure: keepEntriesInLog, Version: sim.VersionWithoutLineage}, func(s *scenario) {
+	runScenario(t, sim.Options{Configure: keepEntriesInLog}, func(s *scenario) {
+		interceptMessages(s, sim.Meta, anyAddress, sim.Deliver, func(reply *wire.DeletionReply) bool {
+			reply.Deletion, reply.PageData = nil, nil // The metadata of that version has no more than the record.
+			return false
+		})
 		require.Positive(s.t, s.missSummarizedDeletions(false))
 		require.NotNil(s.t, s.diagnosePartition(0).Loss)
 	})

@@ -305,7 +305,7 @@ func TestContradictedCheckpointSalvagesNothing(t *testing.T) {
 
 // c gets no request before the fault, so it has no item in memory.
 func TestApprovalDestroysNothingOfADonorThatCannotReadItsQuarantine(t *testing.T) {
-	runScript(t, sim.Options{}, func(s *scenario) {
+	runInBothVersions(t, func(s *scenario) {
 		writes := s.loseBlockThatCHas(donorHasEntries)
 		interceptMessages(s, anyAddress, s.c.Address(), sim.Drop, func(batch *wire.Replication) bool { return len(batch.EntryRequests) > 0 })
 		s.startNodes(s.c)
@@ -316,6 +316,7 @@ func TestApprovalDestroysNothingOfADonorThatCannotReadItsQuarantine(t *testing.T
 		s.approveLoss(0, s.diagnosePartition(0).Loss)
 		s.Run(pendingPeriod)
 		s.c.Disk.SetDenial(fault.Denial{})
+		s.finalizeUpgradeAfterRecovery()
 		s.requireNoDestroyedKey(writes)
 	})
 }

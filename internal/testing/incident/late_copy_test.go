@@ -10,11 +10,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinecrest-freight/salvor/internal/api"
 	"github.com/pinecrest-freight/salvor/internal/meta"
 	"github.com/pinecrest-freight/salvor/internal/model"
 	"github.com/pinecrest-freight/salvor/internal/operator/replay"
 	"github.com/pinecrest-freight/salvor/internal/testing/releaseformat"
 	"github.com/pinecrest-freight/salvor/internal/testing/sim"
+	"github.com/pinecrest-freight/salvor/internal/tools/fault"
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
@@ -100,21 +102,87 @@ func TestReplayRestoresTheMaskedKeysOfAReturningCopy(t *testing.T) {
 	})
 }
 
-// The deletion has no last writes, as in e2314da2.
-func TestReplayRestoresKeysThatWereMaskedBeforeTheFinalization(t *testing.T) {
-	runScript(t, sim.Options{Configure: keepEntriesInLog, Version: releaseformat.Version}, func(s *scenario) {
-		writes := s.loseBlockThatCHas(donorHasTable)
-		s.approveAndDelete()
-		s.startNodes(s.c)
-		s.waitForReplayAdvice()
-		for _, outcome := range s.replayQuarantine() {
-			require.Equal(s.t, replay.OutcomeDamaged, outcome)
+func TestApprovalDeletesNothingBeforeTheFinalization(t *testing.T) {
+	variants := map[string]bool{"c returns before it": true, "c supplies nothing until after it": false}
+	runVariants(t, sim.Options{Configure: keepEntriesInLog, Version: releaseformat.Version}, variants, func(s *scenario, returnsBefore bool) {
+		writes := s.loseBlockThatCHas(donorHasEntries)
+		requests := interceptMessages(s, s.a.Address(), sim.Meta, sim.Deliver, func(heartbeat *wire.Heartbeat) bool {
+			return slices.ContainsFunc(heartbeat.Changes, func(change wire.ChangeRequest) bool { return change.Kind == wire.ChangeDeletion })
+		})
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		s.requireNever(pendingPeriod, "a request for a deletion", func() bool { return len(requests.matches) > 0 })
+		require.Contains(s.t, s.diagnosePartition(0).Reason, api.DeletionAwaitsUpgradeMessage)
+		require.True(s.t, s.flushNewKey())
+		if s.startNodes(s.c); returnsBefore {
+			s.requireRepairWithoutDeletion(writes)
+			return
 		}
+		s.dropDonatedData()
 		_, err := sim.RunCommand(s.Cluster, (*meta.Leader).FinalizeUpgrade)
 		require.NoError(s.t, err)
-		s.Run(quietPeriod)
-		require.NotEmpty(s.t, s.replayQuarantine())
-		s.requireValues(writes...)
+		s.waitForDeletion(1)
+		s.restoreNetwork()
+		s.requireNoDestroyedKey(writes)
+	})
+}
+
+// Each heartbeat of the primary gets the request that e2314da2 sends.
+func TestLeaderRecordsNoDeletionBeforeTheFinalization(t *testing.T) {
+	runScript(t, sim.Options{Configure: keepEntriesInLog, Version: releaseformat.Version}, func(s *scenario) {
+		s.loseBlockThatCHas(donorHasTable)
+		s.approveLoss(0, s.diagnosePartition(0).Loss)
+		record, manifest := s.GetRecord(0), s.getManifest()
+		request := wire.ChangeRequest{Kind: wire.ChangeDeletion, Ballot: record.Ballot, Deletion: &model.Deletion{
+			Sequence: 1, Blocks: record.AcceptedBlocks, Checkpoint: manifest.GetDigest(), Through: manifest.Position.Decree, UsesFilter: true,
+		}}
+		interceptMessages(s, s.a.Address(), sim.Meta, sim.Deliver, func(heartbeat *wire.Heartbeat) bool {
+			heartbeat.Changes = append(heartbeat.Changes, request)
+			return false
+		})
+		s.requireNever(waitTimeout, "a deletion", func() bool { return len(s.GetRecord(0).Deletions) > 0 })
+	})
+}
+
+// The approval of decrees loses a write of a key, which the stale copy has in a lost block or writes again before it loses that.
+func TestLostWritesAreOrderedAgainstAMaskedKey(t *testing.T) {
+	runVariants(t, sim.Options{Nodes: 6, Configure: keepEntriesInLog}, map[string]bool{"older": true, "newer": false}, func(s *scenario, isOlder bool) {
+		writes := s.writeTable(100)
+		s.dropReplica(s.c)
+		for _, write := range []*sim.Call{writes[0], writes[len(writes)-1]} { // The second entry shows that the first is committed.
+			s.WithTransaction(model.Transaction{Commands: [][][]byte{{[]byte("DEL"), []byte(write.Key)}}, Protocol: 2}, func() {
+				require.True(s.t, s.RouteRequest(wire.OperationTransaction, write.Key).IsOK())
+			})
+		}
+		s.waitForIdleDisks()
+		s.cutPower(s.a, s.b)
+		s.startNodes(s.c)
+		s.decommissionNode(s.a)
+		s.decommissionNode(s.b)
+		s.approveLoss(0, s.requireUnproven(s.a, s.b).Loss)
+		s.waitUntilHealthy()
+		if isOlder {
+			writes[0] = s.putKey(writes[0].Key)
+			s.writeTable(0)
+		}
+		late := s.getWriteSet()[slices.IndexFunc(s.getWriteSet(), func(node *sim.Node) bool { return node != s.getServer() })]
+		s.stopNodes(late)
+		for _, node := range s.getWriteSet() {
+			if node != late {
+				s.damageSector(node, getFirstSector(s.getManifest().Files[0]), fault.ModeZero)
+			}
+		}
+		s.runTask(wire.TaskScrub)
+		s.approveAndDelete()
+		s.requireAbsent(writes[0])
+		s.startNodes(late, s.a)
+		s.pollUntil(time.Minute, "both nodes have an item", func() bool { return len(s.listItemsOf(late)) > 0 && len(s.listItemsOf(s.a)) > 0 })
+		if outcome := s.replayQuarantine()[writes[0].Key]; isOlder {
+			require.Equal(s.t, replay.OutcomeChanged, outcome, "the outcome of the lost delete")
+			s.requireValues(writes[0])
+		} else {
+			require.Equal(s.t, replay.OutcomeApplied, outcome, "the outcome of the lost delete")
+			s.requireAbsent(writes[0])
+		}
 	})
 }
 
@@ -313,5 +381,25 @@ func TestAssemblerQuarantinesItsMaskedKeysBeforeItFlushesTheArchive(t *testing.T
 		items := s.listItemsOf(s.c)
 		require.Len(s.t, items, 1)
 		require.Equal(s.t, writes[len(writes)-1].Response.Decree, items[0].CheckpointDecree)
+	})
+}
+
+// Each masked key has a later write that builds on its absence, so a replay can only list it, and the export must have its value.
+func TestArchiveSearchKeepsAKeyThatWasNotReplaced(t *testing.T) {
+	runScript(t, donorOptions, func(s *scenario) {
+		writes := slices.Concat(s.ListCalls()[:initialWriteCount], s.writeTable(100))
+		require.NoError(s.t, s.SyncArchive())
+		s.setStoreFate(sim.StoreFails, 0, selectAllRequests)
+		s.loseBlock(0)
+		s.approveAndDelete()
+		_, masked := s.splitByPresence(writes)
+		for _, write := range masked {
+			s.WithTransaction(model.Transaction{Commands: [][][]byte{{[]byte("RPUSH"), []byte(write.Key), []byte("later")}}, Protocol: 2}, func() {
+				require.True(s.t, s.RouteRequest(wire.OperationTransaction, write.Key).IsOK())
+			})
+		}
+		s.Store.Filter = nil
+		s.waitForReplayAdvice()
+		require.GreaterOrEqual(s.t, len(s.exportFirstPage(s.listQuarantine()[0]).Writes), len(masked))
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pinecrest-freight/salvor/internal/api"
@@ -102,6 +103,9 @@ func (s *schedule) verifyService(round int) error {
 				_, _ = s.Approve(partition, diagnosis.Loss.Token)
 			}
 		case s.isApplyingApproval(partition):
+			if strings.Contains(diagnosis.Reason, api.DeletionAwaitsUpgradeMessage) {
+				s.finalizeUpgrade()
+			}
 			problem = fmt.Errorf("liveness: the primary of partition %d has not deleted or salvaged an approved block", partition)
 		case !isHealthy:
 			problem = cmp.Or(problem, fmt.Errorf("liveness: partition %d is %s: %s", partition, diagnosis.State, diagnosis.Reason))

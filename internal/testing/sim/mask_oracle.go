@@ -35,8 +35,10 @@ func (s *schedule) recordLateCopies(_ *link, message wire.Message, _ Fate) {
 		return
 	}
 	for _, change := range heartbeat.Changes {
-		if change.Kind != wire.ChangeDeletion || len(change.Deletion.LastWrites) == 0 {
+		if change.Kind != wire.ChangeDeletion || change.Deletion.IsRetroactive {
 			continue
+		} else if len(change.Deletion.LastWrites) == 0 {
+			s.failf("the requested deletion %d of partition %d has no last writes", change.Deletion.Sequence, change.Partition)
 		}
 		for _, block := range change.Deletion.Blocks {
 			for _, node := range s.Nodes {

@@ -102,8 +102,8 @@
   test: TestMissingReportsPutEarlierWritesAtRisk
 - name: missing_report_fails_the_replay
   file: operator/replay/replay.go
-  text: 'return ErrMissingReport'
-  replacement: 'return nil'
+  text: 'cmp.Or(r.replayWrites(ctx), ErrMissingReport)'
+  replacement: 'cmp.Or(r.replayWrites(ctx), nil)'
   package: operator/replay
   test: TestItemOfAMissingReportFailsTheReplay
 - name: lost_entry_has_no_receipt
@@ -126,8 +126,8 @@
   test: TestApprovalOfClusterVersion1IsNotUndone
 - name: purge_keeps_the_keys_of_an_approved_block
   file: operator/replay/replay.go
-  text: 'return r.reportApprovedBlocks()'
-  replacement: 'return nil'
+  text: 'return r.reportBlocks(ranges)'
+  replacement: 'return r.reportBlocks(ranges[:0])'
   package: operator/replay
   test: TestItemThatMayHaveKeysOfAnApprovedBlockNeedsAReview
 - name: purge_keeps_a_write_that_a_replay_blocks

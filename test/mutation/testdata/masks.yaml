@@ -52,3 +52,27 @@
   replacement: ''
   package: testing/incident
   test: TestAssemblerQuarantinesItsMaskedKeysBeforeItFlushesTheArchive
+- name: no_deletion_before_the_finalization
+  file: node/approval/applier.go
+  text: '!a.env.Identity.Definition.HasVersion(model.MaskVersion)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestApprovalDeletesNothingBeforeTheFinalization
+- name: leader_records_no_deletion_before_the_finalization
+  file: meta/planner/serving_deletion.go
+  text: '!p.State.Definition.HasVersion(model.MaskVersion)'
+  replacement: 'false'
+  package: testing/incident
+  test: TestLeaderRecordsNoDeletionBeforeTheFinalization
+- name: masked_keys_precede_lost_writes
+  file: operator/replay/replay.go
+  text: 'return loss.LastBallot != 0 || loss.IsOpen()'
+  replacement: 'return true'
+  package: testing/incident
+  test: TestLostWritesAreOrderedAgainstAMaskedKey
+- name: archive_search_keeps_an_unreplaced_key
+  file: node/approval/archive_search.go
+  text: '!isOwned && !operation.Type.IsCollection() && operation.Inheritance.Value == 0'
+  replacement: '!isOwned'
+  package: testing/incident
+  test: TestArchiveSearchKeepsAKeyThatWasNotReplaced
