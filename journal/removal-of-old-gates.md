@@ -34,3 +34,6 @@ use their current formats meanwhile, so the simulation no longer covers the node
 - Rows 2406 and 6404 needed an earlier program or version in a running cluster, and are gone.
 
 **Not removed.** The commit barrier of `meta/consensus` still covers the entries before the first roster.
+
+**Seven mutants survived the removal.** Their guards have a second defence from version 4 or 5 on, so only the variants at older versions had killed them. The guards still matter for migrated records, or where the
+second defence is silent. Their tests now remove that defence from the messages.

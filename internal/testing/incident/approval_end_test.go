@@ -117,6 +117,8 @@ func TestMissedDeletionsAffectOnlyApprovedKeys(t *testing.T) {
 		s.waitUntil("the second deletion is applied", func() bool { return s.getManifest().DeletionSequence == 2 })
 		present, absent := s.splitByPresence(writes)
 
+		// A fetch would mask a summary that comes too early.
+		interceptMessages[*wire.DeletionQuery](s, anyAddress, sim.Meta, sim.Drop, nil)
 		s.continueFromC()
 		s.startNodes(s.a, s.b)
 		s.waitUntilHealthy()

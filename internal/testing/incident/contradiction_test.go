@@ -110,7 +110,7 @@ func TestIncident65ContradictionOutlastsACrashBeforeItsReport(t *testing.T) {
 }
 
 func TestIncident65DigestConflictStopsThePartitionAfterItsSealIsPruned(t *testing.T) {
-	runInBothVersions(t, func(s *scenario) {
+	runWithAndWithoutMissedSeals(t, sim.Options{}, func(s *scenario) {
 		lost := s.loseWritesOnTwoDisks()
 		for range 4 {
 			s.writeKeys(4)

@@ -150,6 +150,17 @@ func TestRaisedEpochReusesNoGrant(t *testing.T) {
 	})
 }
 
+// hideRunsFromRegistrations keeps a service with a definition from excusing the runs that it has not registered. The excuse does not
+// cover every disk, so the generation must not depend on it.
+func (s *scenario) hideRunsFromRegistrations(node *sim.Node) {
+	interceptMessages(s, node.Address(), sim.Meta, sim.Deliver, func(reply *wire.TaskReply) bool {
+		if reply.Dump != nil && s.GetState().Definition != nil {
+			reply.Dump.Runs = nil
+		}
+		return false
+	})
+}
+
 // c has stored a run that no service has registered, and its next run is fenced.
 func TestFenceBeforeARegistrationKeepsTheGeneration(t *testing.T) {
 	runScript(t, sim.Options{Nodes: 4}, func(s *scenario) {
@@ -161,6 +172,7 @@ func TestFenceBeforeARegistrationKeepsTheGeneration(t *testing.T) {
 			s.Run(quietPeriod)
 		}
 		s.requestDump(s.c, model.NewServiceEpoch(s.GetState().Applied.Epoch, 1))
+		s.hideRunsFromRegistrations(s.c)
 		s.Release()
 		s.ElectLeader()
 		s.waitUntil("c has a lease", s.c.HasLease)
@@ -176,6 +188,7 @@ func TestRebuildKeepsTheGenerationOfANodeWhoseFenceHasStoredItsRun(t *testing.T)
 			s.loseMetadata()
 		}
 		s.a.Disk.FailWrite(1)
+		s.hideRunsFromRegistrations(s.a)
 		require.True(s.t, s.runRebuild(api.MetaRebuildRequest{}).Proven)
 		s.waitUntilHealthy()
 		require.Equal(s.t, generation, s.getGeneration(s.a))

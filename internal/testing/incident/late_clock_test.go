@@ -9,7 +9,7 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// A heartbeat that arrives late looks like a wall clock that is behind.
+// A heartbeat that arrives late looks like a wall clock that is behind. The heartbeats lack the trusted time, which would correct that.
 func TestLateHeartbeatsAtANewLeaderShortenNoTTL(t *testing.T) {
 	options := sim.Options{Configure: func(settings *config.Settings) {
 		settings.Lease, settings.IsolationTimeout = 20*time.Second, time.Minute
@@ -20,7 +20,11 @@ func TestLateHeartbeatsAtANewLeaderShortenNoTTL(t *testing.T) {
 		s.DeposeLeader(0)
 		isHeld, isReleased := map[sim.Address]bool{}, false
 		s.Filter = func(from, _ sim.Address, message wire.Message) sim.Fate {
-			if _, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat && (from != s.a.Address() || !isReleased) {
+			heartbeat, isHeartbeat := message.(*wire.Heartbeat)
+			if isHeartbeat {
+				heartbeat.Time.Trusted = nil
+			}
+			if isHeartbeat && (from != s.a.Address() || !isReleased) {
 				if isHeld[from] {
 					return sim.Drop
 				}

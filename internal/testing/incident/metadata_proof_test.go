@@ -315,9 +315,15 @@ func TestLimitRequestFromBeforeARebuildBlocksNoLaterOne(t *testing.T) {
 		s.repeatLoggedRuns(10, s.c)
 		s.waitUntilHealthy()
 		s.haltMetadata(restoreVariant{isWiped: true})
+		requests := interceptMessages(s, s.a.Address(), sim.Meta, sim.Deliver, func(heartbeat *wire.Heartbeat) bool { return len(heartbeat.Changes) > 0 })
 		s.writeThrough(s.a.GetReplica(0).GetRecord().DecreeLimit)
 		interceptMessages[*wire.Assignment](s, sim.Meta, s.a.Address(), sim.Drop, nil)
 		s.requireProvenRebuild()
+		// The node repeats its request, as on a new connection.
+		interceptMessages(s, s.a.Address(), sim.Meta, sim.Deliver, func(heartbeat *wire.Heartbeat) bool {
+			heartbeat.Changes = requests.matches[len(requests.matches)-1].Changes
+			return false
+		})
 		s.Run(quietPeriod)
 		s.restoreNetwork()
 		s.writeThrough(s.GetRecord(0).DecreeLimit + 1)

@@ -24,8 +24,13 @@ func (s *scenario) restartWithMigration(nodes ...*sim.Node) {
 func TestLeaderMigratesTheMetadataBeforeAnyAssignment(t *testing.T) {
 	runScript(t, sim.Options{Version: sim.VersionWithoutLineage}, func(s *scenario) {
 		writes := s.writeKeys(3)
+		// a and b send the heartbeats of their registered runs, and c sends a registration.
+		s.DeposeLeader(0)
+		s.c.Kill()
+		s.c.Start()
+		s.SetMigration(true)
 		s.HoldCommits(true)
-		s.restartWithMigration(s.Nodes...)
+		s.ElectLeader()
 		assignments := interceptMessages[*wire.Assignment](s, sim.Meta, anyAddress, sim.Deliver, nil)
 		s.Run(observationPeriod)
 		require.Empty(s.t, assignments.matches)

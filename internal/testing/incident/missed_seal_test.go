@@ -89,3 +89,23 @@ func TestReceiptShowsTheLossOfTheLastWrite(t *testing.T) {
 		require.Equal(s.t, []bool{false, true, false}, []bool{s.isReceiptVoid(kept), s.isReceiptVoid(lost), s.isReceiptVoid(s.writeKey())})
 	})
 }
+
+// omitMissedSeals gives node its records as cluster version 4 has stored them, so that only the digests show what it has missed.
+func (s *scenario) omitMissedSeals(node *sim.Node) {
+	interceptMessages(s, sim.Meta, node.Address(), sim.Deliver, func(assignment *wire.Assignment) bool {
+		for _, record := range assignment.Records {
+			record.MissedSeals = nil
+		}
+		return false
+	})
+}
+
+// runWithAndWithoutMissedSeals is runScript, once with omitMissedSeals for c.
+func runWithAndWithoutMissedSeals(t *testing.T, options sim.Options, script func(*scenario)) {
+	runVariants(t, options, map[string]bool{"current records": false, "records of version 4": true}, func(s *scenario, isOmitted bool) {
+		if isOmitted {
+			s.omitMissedSeals(s.c)
+		}
+		script(s)
+	})
+}

@@ -23,7 +23,7 @@ func (s *scenario) replaceCAndPruneSeals() {
 }
 
 func TestReplacedCopyShowsAContradictionAfterItsSealIsPruned(t *testing.T) {
-	runScript(t, replacementOptions, func(s *scenario) {
+	runWithAndWithoutMissedSeals(t, replacementOptions, func(s *scenario) {
 		lost := s.loseWritesOnTwoDisks()
 		s.replaceCAndPruneSeals()
 		s.startNodes(s.c)

@@ -64,7 +64,7 @@
 - name: lease_needs_revision
   file: node/heartbeat.go
   text: "lease.resume = true, true\n\t\treturn"
-  replacement: "lease.resume = true, true\n\t\tassignment.Records, assignment.Revision = nil, lease.applied"
+  replacement: "lease.resume = true, true\n\t\tassignment.Records, assignment.Revision, assignment.OmitsNodeLists = nil, lease.applied, false"
   package: testing/incident
   test: TestIncident17RenewalCountsOnlyWithItsRevision
   simulation: caught
