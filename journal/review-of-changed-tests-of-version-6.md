@@ -1,23 +1,24 @@
 # Review of the changed tests of cluster version 6
 
-A non-author read each hunk that removes a line from a test, an oracle, a mutation row or `.ci`, between e2314da2 and 935fff09, and compared
+A non-author read each hunk that removes a line from a test, an oracle, a mutation row or `.ci`, between e2314da2 and 726c8ff1, and compared
 the names of all tests and rows. A verdict comes from reading, unless it names a run. Tests that are only new were not reviewed.
 
 ## Weaker, and repaired
 
 | Change | Repair |
 | --- | --- |
-| Seven incidents no longer ran before `upgrade finalize`, which was not declared. Only 5 and 6 remain, but they differ in the log, the links and approvals | `runInBothVersions` is back for six, which pass with 3 seeds. The seventh is the first row below |
+| Seven incidents no longer ran before `upgrade finalize`, which was not declared. Only 5 and 6 remain, but they differ in the log, the links and approvals | `runInBothVersions` is back for six, which pass with 3 seeds. The seventh is the next row |
+| `TestApprovalDestroysNothingOfADonorThatCannotReadItsQuarantine` at version 5 | **It failed, for a regression of the product.** The keys were deleted although a running node had them, and the replay after the finalization was `undecidable`. a46de580 deletes nothing before version 6, and it passes with 3 seeds |
+| `mask_oracle.go` skipped each deletion without `LastWrites`, so all of version 5 | From a46de580 on, such a deletion fails the schedule |
+| CI ran each package of `go test ./...`, but not that command | 1c20f1cf runs it again. gofmt, `go vet`, golangci-lint and the race detector had stayed |
 | Three incidents of the archive required no value of the first keys, nor that the overwritten and the deleted key stay so after a replay | `requireArchivedHistory` requires all of them |
 | The row `key_set_is_complete` was deleted, and its guard exists | It is back, and `TestKeySetBesideAnotherLostBlockKeepsEveryIntactKey` kills it |
 
-## Weaker at 935fff09
+## Weaker at 726c8ff1
 
 | Change | Verdict |
 | --- | --- |
-| `TestApprovalDestroysNothingOfADonorThatCannotReadItsQuarantine` at version 5 | **It fails, for a regression of the product.** The keys are deleted although a running node has them, and the replay after the finalization is `undecidable`. e2314da2 kept them. Reported |
-| `deletion_oracle.go` became `mask_oracle.go` | It skips each deletion without `LastWrites`, so all of version 5. A later bad sector on any node excuses every earlier late copy, where the old oracle checked that donor's block. Its check of stale records is new |
-| CI runs each package of `go test ./...`, but not that command | The README's command must run. Reported. gofmt, `go vet`, golangci-lint and the race detector still run |
+| `deletion_oracle.go` became `mask_oracle.go` | A later bad sector on any node excuses every earlier late copy, where the old oracle checked that donor's block. Its check of stale records is new |
 | `test/writes`: 2 minutes for the Go client, and a RESP error after 2 s is excused | Its pair `TestEveryWriteOutlastsTheFaultOfANode` has a tighter limit (1 or 1.5 s against 4 and 5 s), the same workers and no excuse. It has 10 cycles, and passed once with 40. But its kill and freeze act only on connections, so this test no longer bounds the failover of a real process |
 | `test/runbook`: the load has `--timeout 1m` | Its pair has a tighter limit, with one program and no finalization. `test/upgrade` keeps those with default timeouts. The runbook's own commands have no limit |
 | The row `unreadable_quarantine_is_no_answer` | Its guard exists, and the mutant survives the rewritten incident (run). The replay now makes up for it, so the guard has no test |
@@ -48,8 +49,12 @@ the names of all tests and rows. A verdict comes from reading, unless it names a
 | `TestRebuildAfterARandomRestoreServesOrReportsEveryWrite` | Stricter |
 | Tests of the commit pipeline and the log's stamps | The same assertions |
 | `TestBatchWhoseSkippedValuesExceedAnEntryIsRefused` | Stricter. A second case of row 6307 is an expected symptom |
-| `decommissioned_node` of `test/upgrade` | It requires the exit, and still every later event of the feed |
+| `decommissioned_node` of `test/upgrade` | It requires one of two refusals in the log, not the exit, and still every later event of the feed |
 | Golden directories | Stricter: each release is also finalized |
 | Process clusters on tmpfs; no timeout for a mutant's baseline | CI already used tmpfs. A mutant keeps its 4 minutes |
 | `test/runbook` without the race detector | It only drives other processes |
 | Limits of the leader's new tests | They were set before their first commit |
+| `liveness.go` and the golden directories finalize when a diagnosis asks for it | They follow the new rule, and require the same end state. An approved block now answers `DAMAGED` until the finalization |
+| `TestCopyBehindASummaryOfDeletionsAnswersNothingWrong` empties the leader's replies; the rows that follow the replay's code | The same assertions |
+| `TestReplayRestoresKeysThatWereMaskedBeforeTheFinalization` became `TestApprovalDeletesNothingBeforeTheFinalization` | Stricter for new deletions. It no longer replays one that e2314da2 has recorded |
+| 726c8ff1: tests remove a second defence (missed seals, trusted time, a registration) | Stricter. The test of the digest conflict now varies its records, and no longer the cluster version |
