@@ -40,7 +40,7 @@ primary that reads the wrong store, which is row 6201 again.
 
 Deleted: the awaited copies with their causes in the evidence and the diagnosis, the outcomes of repairs, the expiry of a deletion request with its handoff, the check of the primary's mount,
 the end of an inherited approval, the revocation of a waiver, and the simulation's oracle of needless deletions.
-Without tests and generated code, the change deletes 388 lines and adds 1,027, of which about 370 search the archive. `node/approval` has 634 lines instead of 484, `node/deletion` 648 instead of 496, and `node/salvage` 528 instead of 600.
+Without tests and generated code, the first commit deletes 388 lines and adds 1,027, of which about 370 search the archive. `node/approval` has 634 lines instead of 484, `node/deletion` 648 instead of 496, and `node/salvage` 528 instead of 600.
 
 One last attempt stays, because a repair spares the replay. So do `-noarchive` and the leader's refusal under a primary without access: the search
 ends after 14 days. The quorum for a deletion stays for [row 4305](row-4305-unheard-approval-is-undone.md).

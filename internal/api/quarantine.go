@@ -92,6 +92,8 @@ type Mask struct {
 	Sequence uint64       `json:"sequence"`
 	Index    int          `json:"index"`
 	Through  model.Decree `json:"through"`
+	// File is that of the blocks' KeyRange.
+	File string `json:"file"`
 	// IsReached is set if the item is proven to have the last write of those blocks.
 	IsReached bool `json:"reached"`
 }

@@ -57,7 +57,9 @@ func (p *Poller) pollMaskedPage(request *api.Request, done func(api.QuarantinePa
 	task := p.newPolledTask(request, wire.TaskExportQuarantine)
 	task.Name, task.Cursor, task.Mask = request.Name, cursor.key, mask
 	p.pollPage(request, task, done, func(page *api.QuarantinePage, reply *wire.TaskReply) {
-		page.HasMasks, page.Mask = true, &api.Mask{Sequence: sequence, Index: int(cursor.maskIndex), Through: mask.Through, IsReached: reply.LastWrite != 0}
+		page.HasMasks, page.Mask = true, &api.Mask{
+			Sequence: sequence, Index: int(cursor.maskIndex), Through: mask.Through, File: mask.GetFile().FormatName(), IsReached: reply.LastWrite != 0,
+		}
 		markMaskedWrites(page.Writes, reply, partition, &stored, mask)
 		if cursor.key = reply.Cursor; len(cursor.key) == 0 {
 			cursor.maskIndex++

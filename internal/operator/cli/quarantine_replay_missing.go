@@ -32,18 +32,20 @@ func (r *replayOutput) printMissingWrites(o operation, itemsByPartition map[mode
 	return nil
 }
 
-// omitSuppliedBlocks removes each block that has one of maskedKeys from the reports of events.
-func omitSuppliedBlocks(events *api.EventPage, maskedKeys []partitionKey) {
-	keysByPartition := map[model.PartitionID][]string{}
-	for _, masked := range maskedKeys {
-		keysByPartition[masked.partition] = append(keysByPartition[masked.partition], masked.key)
-	}
-	for _, keys := range keysByPartition {
+// partitionFile names a table.
+type partitionFile struct {
+	partition model.PartitionID
+	name      string
+}
+
+// omitSuppliedBlocks removes each block that has one of the maskedKeys of its table from the reports of events.
+func omitSuppliedBlocks(events *api.EventPage, maskedKeys map[partitionFile][]string) {
+	for _, keys := range maskedKeys {
 		slices.Sort(keys)
 	}
 	for _, approval := range events.Approvals {
-		keys := keysByPartition[approval.Partition]
 		approval.Loss.KeyRanges = slices.DeleteFunc(approval.Loss.KeyRanges, func(block api.KeyRange) bool {
+			keys := maskedKeys[partitionFile{approval.Partition, block.File}]
 			index, _ := slices.BinarySearch(keys, string(block.Start))
 			return index < len(keys) && api.ContainsKey([]api.KeyRange{block}, []byte(keys[index]))
 		})

@@ -89,8 +89,8 @@ func TestListOfLostWritesHasPartitionsWithoutTheirReports(t *testing.T) {
 }
 
 func TestBlockWithAReplayedKeyIsNotMissing(t *testing.T) {
-	supplied, other := api.KeyRange{Start: api.Text("b"), End: api.Text("d")}, api.KeyRange{Start: api.Text("e"), End: api.Text("g")}
+	supplied, other := api.KeyRange{Start: api.Text("b"), End: api.Text("d"), File: "x"}, api.KeyRange{Start: api.Text("e"), End: api.Text("g"), File: "x"}
 	events := &api.EventPage{Approvals: []api.Approval{{Partition: 1, Event: api.Event{Loss: &api.Loss{KeyRanges: []api.KeyRange{supplied, other}}}}}}
-	omitSuppliedBlocks(events, []partitionKey{{1, "h"}, {1, "c"}, {2, "f"}})
+	omitSuppliedBlocks(events, map[partitionFile][]string{{1, "x"}: {"h", "c"}, {2, "x"}: {"f"}, {1, "y"}: {"f"}})
 	require.Equal(t, []api.KeyRange{other}, events.Approvals[0].Loss.KeyRanges)
 }

@@ -56,8 +56,8 @@ type replayOutput struct {
 	table *csv.Writer
 	// replayedKeys has the keys of the printed writes.
 	replayedKeys map[partitionKey]bool
-	// maskedKeys has those of them with replay.Result.IsMasked.
-	maskedKeys []partitionKey
+	// maskedKeys has those of them with a replay.Result.MaskedFile.
+	maskedKeys map[partitionFile][]string
 }
 
 func newReplayOutput(command *cobra.Command, summary replaySummary, isCSV bool) *replayOutput {
@@ -67,6 +67,7 @@ func newReplayOutput(command *cobra.Command, summary replaySummary, isCSV bool) 
 	}
 	summary.Missing = map[replay.Outcome]int{}
 	output := &replayOutput{summary: summary, stream: newListStream(command, "writes"), replayedKeys: map[partitionKey]bool{}}
+	output.maskedKeys = map[partitionFile][]string{}
 	if isCSV {
 		output.table = csv.NewWriter(output.stream.output)
 		_ = output.table.Write(replayColumns) // printEnd reports a write error.
@@ -81,8 +82,8 @@ func (r *replayOutput) printWrite(write replayedWrite) error {
 	for _, key := range write.ListKeys() {
 		r.replayedKeys[partitionKey{write.Partition, string(key)}] = true
 	}
-	if write.IsMasked {
-		r.maskedKeys = append(r.maskedKeys, partitionKey{write.Partition, string(write.Key)})
+	if file := (partitionFile{write.Partition, write.MaskedFile}); file.name != "" {
+		r.maskedKeys[file] = append(r.maskedKeys[file], string(write.Key))
 	}
 	return r.printRow(write)
 }

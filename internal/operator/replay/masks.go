@@ -30,9 +30,10 @@ type maskedKey struct {
 	record api.QuarantinedWrite
 	// elements has the command that writes each element of a collection.
 	elements [][][]byte
-	// masking is the highest one of the records, and through is that of the mask.
+	// masking is the highest one of the records, and through and file are those of the mask.
 	masking api.Masking
 	through model.Decree
+	file    string
 	// hasLostHeader is set if the item has the collection only with the effect of a lost write.
 	hasLostHeader bool
 }
@@ -130,7 +131,7 @@ func (r *lossReplay) readMaskedKeys(ctx context.Context, item api.QuarantineItem
 				write.Masking = "" // replayWrites gives it an outcome.
 			}
 			if key := read[string(write.Key)]; !write.IsOwnedRecord() {
-				read[string(write.Key)] = &maskedKey{record: write, masking: write.Masking, through: mask.Through, hasLostHeader: isLost}
+				read[string(write.Key)] = &maskedKey{record: write, masking: write.Masking, through: mask.Through, file: mask.File, hasLostHeader: isLost}
 			} else if key != nil && write.Operation == api.OperationElement && write.Incarnation == key.record.Incarnation {
 				key.addElement(&write)
 			}
@@ -162,7 +163,9 @@ func (r *lossReplay) newMaskedTransaction(key *maskedKey) *lostTransaction {
 	replay := &model.Replay{Decree: record.TableDecree, Since: key.through}
 	t := &lostTransaction{request: model.Transaction{Protocol: 2, Replay: replay}, keys: []api.Text{record.Key}}
 	t.Operation, t.order.Decree, t.isCommitted, t.loss = record.Operation, record.TableDecree, true, &api.Loss{}
-	t.isMasked = key.masking == api.MaskingProven
+	if key.masking == api.MaskingProven {
+		t.maskedFile = key.file
+	}
 	if record.Operation == api.OperationCollection {
 		if record.Masking == "" { // The partition has kept the header, or a later one.
 			replay.Since = record.TableDecree

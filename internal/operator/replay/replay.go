@@ -80,8 +80,8 @@ type Result struct {
 	// Committed is false for a write in flight, which may or may not have been acknowledged.
 	Committed bool    `json:"committed"`
 	Outcome   Outcome `json:"outcome"`
-	// IsMasked is set for a key of an approved block, if an item is proven to have its newest value.
-	IsMasked bool `json:"masked,omitempty"`
+	// MaskedFile is the table of the key's approved block, if an item is proven to have its newest value.
+	MaskedFile string `json:"masked_file,omitempty"`
 	// OtherKeys and Reason belong to a transaction.
 	OtherKeys []api.Text `json:"other_keys,omitempty"`
 	Reason    string     `json:"reason,omitempty"`

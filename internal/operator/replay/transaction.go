@@ -34,8 +34,8 @@ type lostTransaction struct {
 	isFollowing bool
 	// hasList is set for the copy that has the header of a list.
 	hasList bool
-	// isMasked is Result.IsMasked.
-	isMasked bool
+	// maskedFile is Result.MaskedFile.
+	maskedFile string
 }
 
 func newWords(name string, arguments ...[]byte) [][]byte {

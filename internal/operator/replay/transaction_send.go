@@ -151,7 +151,7 @@ func (r *lossReplay) sendTransaction(ctx context.Context, t *lostTransaction, is
 	for _, part := range parts {
 		results = append(results, Result{
 			Key: part.keys[0], OtherKeys: part.keys[1:], Operation: part.Operation, Decree: part.order.Decree, Committed: part.isCommitted, Outcome: part.outcome,
-			IsMasked: part.isMasked,
+			MaskedFile: part.maskedFile,
 		})
 	}
 	if t.outcome != "" {
