@@ -22,3 +22,6 @@ The first hold-down is doubled to 11 s. The usual 6 s would end just before the 
 
 **What failed.** Without the condition on load, two incidents with a single write to an idle node had it evicted. **What remains.** Repeated stalls under 1.5 s blame nobody, and a steadily slow node still takes 6 s.
 The rule was not run in an overload of separate machines.
+
+**Cost (row 7053, open).** An independent test stalled one sync for 2 s while another node restarted. The four partitions that both had got new copies, since the hold-down of 11 s exceeds
+`replace_lone_after`, and a copy on an impaired node does not count as working. e2314da2 made none.
