@@ -98,7 +98,7 @@ The files that this index omits record bugs. Those named `row-NNN-*` carry the n
 ## Requests and clients
 
 - [request-path](request-path.md): one goroutine polls the sockets, runs the node and starts the group commit.
-- [write-batching](write-batching.md): a batch interval that follows the load, and one connection for two nodes.
+- [write-batching](write-batching.md): a batch interval that follows the load, and why two nodes do not share a connection.
 - [write-path](write-path.md), [write-latency](write-latency.md): the CPU time and the latency of a write.
 - [commit-cycle](commit-cycle.md), [cycle-period](cycle-period.md): batching under a budget of packets.
 - [overload](overload.md): goodput beyond the peak.

@@ -39,9 +39,14 @@ which multiplied the latency and lowered the CPU time. The table has each case's
 and 2 ms, which costs a write a fifth at most. The loop sleeps only while an interval collects four events. With two, three nodes paid 22% of latency for 7% of CPU time.
 The first rule estimated the write as a round trip and two syncs. On 40 machines that was far too little, and packets fell only from 12,800 to 11,600 a second.
 
-**Shared connections** (cluster version 6) and **no early publication** together save a tenth of the packets on three nodes or with marks, and no measurable CPU time on 24 local nodes.
+**Shared connections** (2b20c198, reverted) and **no early publication** together save a tenth of the packets on three nodes or with marks, and no measurable CPU time on 24 local nodes.
 The first design let a node adopt any connection that its peer had dialed. A node behind a firewall that admits no connection would then have looked healthy, while no client could reach it.
 So both still dial, and one moves. The offer first named an address, but nodes close a connection when they learn of a peer's new run, so it names both runs.
+That tested each listening port only once. The node with the lowest name among its partners was left without an inbound connection: behind a firewall rule that was added later,
+it kept its primaries without an alarm, and a sixth of the operations on six nodes timed out. The invariant is that **the peers of every node test its listening port continuously, whatever its name**.
+Probes cannot move to a second connection, because they must queue behind the entries: the link limits and the MTU check depend on that. A separate check on the dialed connection, which holds
+the shared one while its echo is overdue, might restore the invariant, but needs a timeout that suits slow and lossy links. It was not built. Sharing alone saved 0.2 of 5.8 segments and no CPU time,
+so it is reverted, with 179 lines of `PeerLink` and a message type. `TestNodeWithABlockedPortLosesItsPrimaries` guards the invariant.
 A quiet node still publishes with its report. On 400 nodes the tick was already earlier than the report.
 
 **The log's thread stays.** `io_submit` for both writes gained nothing, and submitting from the loop blocks on a frozen file system. A pause after each commit saved 18 µs on a shared disk, but would add
@@ -49,7 +54,7 @@ half a commit or more to each write on a disk of its own; `sync_rate` already of
 
 ## Result
 
-[Performance](../docs/performance.md#write-path) has the alternating runs against e2314da2. With marks on 24 nodes, CPU time falls by 13% and packets by 19%, at the same write latency; a read takes 0.25 ms longer.
+These figures were measured with shared connections, and not again after the revert. [Performance](../docs/performance.md#write-path) has the alternating runs against e2314da2. With marks on 24 nodes, CPU time falls by 13% and packets by 19%, at the same write latency; a read takes 0.25 ms longer.
 Without marks the interval there is too short to engage much. On 40 machines, one run each: a write p50 of 25 ms instead of 35, 1.47 busy cores instead of 1.83, and 10,600 packets a second instead of 12,700.
 
 **The goals of 230 µs and half the packets are missed.** Both need the end of the marks, or an interval that costs over a fifth of the latency. Whether the round trip or the 2 ms bounds the interval on those

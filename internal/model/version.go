@@ -24,8 +24,6 @@ const (
 const (
 	// StampedSectorVersion permits format 3 of the sectors of a node's log.
 	StampedSectorVersion ClusterVersion = 6
-	// DuplexLinkVersion permits wire.LinkControl.
-	DuplexLinkVersion ClusterVersion = 6
 	// MaskVersion permits Deletion.LastWrites and Time, Quarantined.Mask, wire.Task.Mask and wire.TaskReply.LastWrite.
 	MaskVersion ClusterVersion = 6
 	// ClusterPortVersion permits Definition.ClusterClientPorts and wire.RebuildReport.ClusterClientPort.

@@ -37,8 +37,10 @@ type testCluster struct {
 	// logFile receives the log of every process.
 	logFile *os.File
 	// fault applies to the connections between all processes, and from Go clients.
-	fault     atomic.Pointer[linkFault]
-	processes map[string]*testProcess
+	fault atomic.Pointer[linkFault]
+	// blockedAddress, if not nil, is a listening address that receives nothing from other processes, as behind a firewall.
+	blockedAddress atomic.Pointer[string]
+	processes      map[string]*testProcess
 }
 
 // testProcess has the directories that outlast a run.
@@ -101,7 +103,13 @@ func (c *testCluster) startProcess(name string, wrapFS func(vfs.FS) vfs.FS) {
 	}
 	exited, noteExit := context.WithCancel(context.Background())
 	process.WrapConn = func(conn net.Conn, peer string) net.Conn {
-		wrapped := faultyConn{conn, func() (bool, error) { return (*c.fault.Load())(name, peer) }, new(atomic.Bool)}
+		getState := func() (isBlocked bool, err error) {
+			if address := c.blockedAddress.Load(); address != nil && *address == conn.RemoteAddr().String() {
+				return true, nil
+			}
+			return (*c.fault.Load())(name, peer)
+		}
+		wrapped := faultyConn{conn, getState, new(atomic.Bool)}
 		context.AfterFunc(exited, func() { _ = wrapped.Close() }) // The kernel closes the sockets of a process that exits.
 		return wrapped
 	}

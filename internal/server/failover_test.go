@@ -136,6 +136,34 @@ func TestEveryWriteOutlastsTheFaultOfANode(t *testing.T) {
 	}
 }
 
+// The node's own connections stay usable, so only those that its peers have dialed show the fault.
+func TestNodeWithABlockedPortLosesItsPrimaries(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"n0", "n2", "n4"} {
+		sockettest.RunSubtest(t, name, func(t *testing.T) {
+			c := startLoadedCluster(t, false, maxImpairmentLatency)
+			defer c.blockedAddress.Store(nil)
+			defer c.stopLoad()
+			operator := c.openAdminClient("operator")
+			countPrimaries := func() (primaryCount int) {
+				list, err := operator.GetPartitions(t.Context())
+				require.NoError(t, err)
+				for _, partition := range list.Partitions {
+					if partition.Primary != nil && *partition.Primary == name {
+						primaryCount++
+					}
+				}
+				return primaryCount
+			}
+			require.Positive(t, countPrimaries())
+			c.blockedAddress.Store(&c.processes[name].address)
+			time.Sleep(maxImpairmentLatency)
+			require.Zero(t, countPrimaries())
+			c.waitForCycles()
+		})
+	}
+}
+
 func TestEveryWriteOutlastsARollingRestart(t *testing.T) {
 	t.Parallel()
 	sockettest.Run(t, func(t *testing.T) {

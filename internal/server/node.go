@@ -52,8 +52,7 @@ type nodeServer struct {
 	traffic      *traffic.Recorder
 	clientMemory *transport.MemoryPool
 
-	ownRun model.RunID
-	peers  map[model.NodeID]*peer
+	peers map[model.NodeID]*peer
 	// definition is nil until the run is registered.
 	definition *model.Definition
 	clients    map[uint64]clientConn
@@ -92,7 +91,7 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	go adaptGCPercent(ctx, computeNodeGCPercent)
 	s := &nodeServer{
 		processClock: options.newClock(), endpoint: options.newEndpoint(),
-		peers: make(map[model.NodeID]*peer), clients: make(map[uint64]clientConn), ownRun: run,
+		peers: make(map[model.NodeID]*peer), clients: make(map[uint64]clientConn),
 		poller: events, log: logDriver{limiter: rate.NewLimiter(rate.Limit(cluster.Settings.SyncRate), syncBurst)},
 		exitSignal: make(exitSignal, 1), clientMemory: transport.NewMemoryPool(clientMemorySize), traffic: traffic.NewRecorder(options.Logger, statusLabels[:]),
 	}

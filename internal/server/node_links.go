@@ -9,15 +9,18 @@ import (
 	"github.com/pinecrest-freight/salvor/internal/wire"
 )
 
-// peer is the links to one node.
+// peer is the outbound connections to one node. Invariant: probes travel on a connection that their sender has dialed, so
+// the peers of every node test its listening port continuously. Its clients depend on that port, and cannot report its loss.
 type peer struct {
 	address wire.NodeAddress
-	live    *transport.PeerLink
+	live    *transport.Link
 	bulk    *transport.BulkLink
 }
 
 func (p *peer) close() {
-	p.live.Close()
+	if p.live != nil {
+		p.live.Close()
+	}
 	if p.bulk != nil {
 		p.bulk.Close()
 	}
@@ -25,22 +28,12 @@ func (p *peer) close() {
 
 func (s *nodeServer) SetPeer(address wire.NodeAddress) {
 	if known := s.peers[address.Node]; known != nil {
-		if known.address.Run == address.Run && known.address.Address == address.Address {
-			return // The peer would take the close of a shared connection for a failure.
+		if known.address == address {
+			return
 		}
 		known.close()
 	}
-	added := &peer{address: address}
-	added.live = s.endpoint.NewPeerLink(transport.PeerLinkOptions{
-		PeerName: address.Name, PeerAddress: address.Address, PeerRun: address.Run, OwnRun: s.ownRun,
-		HandleMessage: s.newPeerHandler(address.Name),
-		OnFailure: s.guardEvent(func() {
-			if s.peers[address.Node] == added {
-				s.node.HandlePeerFailure(address.Node)
-			}
-		}),
-	})
-	s.peers[address.Node] = added
+	s.peers[address.Node] = &peer{address: address}
 }
 
 func (s *nodeServer) SendLive(to model.NodeID, message wire.Message) {
@@ -48,8 +41,14 @@ func (s *nodeServer) SendLive(to model.NodeID, message wire.Message) {
 	if target == nil {
 		return
 	}
-	if s.definition.HasVersion(model.DuplexLinkVersion) {
-		target.live.EnableDuplex()
+	if target.live == nil {
+		target.live = s.endpoint.NewLink(target.address.Name, target.address.Address, transport.ChannelLive, func() {
+			s.postEvent(func() {
+				if s.peers[to] == target {
+					s.node.HandlePeerFailure(to)
+				}
+			})
+		})
 	}
 	target.live.Send(message)
 }
@@ -86,34 +85,13 @@ func (s *nodeServer) serveConn(raw net.Conn, peerName string, channel transport.
 		limits := credentials.GetPeerLimits(raw)
 		isServed = s.poller.Post(func() { s.serveClient(conn, limits) })
 	case transport.ChannelLive:
-		isServed = s.poller.Post(func() { s.servePeer(conn, peerName) })
+		isServed = s.poller.Post(func() { s.endpoint.Loop.ServeConn(conn, s.newPeerHandler(peerName), func() {}) })
 	case transport.ChannelBulk:
 		s.postMessages(conn.ReceiveBulk, s.newPeerHandler(peerName))
 	}
 	if !isServed {
 		conn.Close()
 	}
-}
-
-// servePeer serves a live connection that the node peerName has dialed.
-func (s *nodeServer) servePeer(conn *transport.Conn, peerName string) {
-	var link *transport.PeerLink
-	handleMessage := s.newPeerHandler(peerName)
-	s.endpoint.Loop.ServeConn(conn, func(message wire.Message) {
-		control, isControl := message.(*wire.LinkControl)
-		if !isControl {
-			handleMessage(message)
-			return
-		}
-		if from, isKnown := s.definition.FindNode(peerName); isKnown && s.peers[from] != nil {
-			link = s.peers[from].live
-		}
-		transport.HandleLinkControl(link, conn, control)
-	}, func() {
-		if link != nil {
-			link.HandleClose(conn)
-		}
-	})
 }
 
 func (s *nodeServer) newPeerHandler(peerName string) func(wire.Message) {

@@ -42,7 +42,6 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[model.MemberList](),
 	reflect.TypeFor[HolderPing](),
 	reflect.TypeFor[FeedRequest](), reflect.TypeFor[FeedResponse](),
-	reflect.TypeFor[LinkControl](),
 }
 
 // preencoded is a message with the result of AppendMessage.

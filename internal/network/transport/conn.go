@@ -103,24 +103,6 @@ func (c *Conn) enqueueMessage(message wire.Message, unencodedLimit int) bool {
 	return true
 }
 
-// takeQueue moves the messages of held, which has no socket, to the end of the queue. It returns false if either is closed.
-func (c *Conn) takeQueue(held *Conn) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.closeCause != nil || held.closeCause != nil {
-		return false
-	}
-	if held.queue != nil {
-		if c.queue == nil {
-			c.queue = sendBufferPool.Get().(*[]byte)
-		}
-		*c.queue = append(*c.queue, *held.queue...)
-		c.addQueuedBytes(len(*held.queue))
-		c.startFlush()
-	}
-	return true
-}
-
 func (c *Conn) addQueuedBytes(byteCount int) {
 	c.queuedBytes += byteCount
 	c.account.addBytes(byteCount)

@@ -53,7 +53,7 @@ type Endpoint struct {
 	LiveTraffic *TrafficCounter
 	// DialQuotas bounds the outbound connections of the channels that it lists.
 	DialQuotas map[Channel]*Quota
-	// Loop, if not nil, serves each PeerLink, and can serve the inbound connections of ChannelLive and ChannelClient.
+	// Loop, if not nil, writes the messages of each Link on ChannelLive, and can serve the inbound connections of that and ChannelClient.
 	Loop *Loop
 	// OnDial, if not nil, receives the program of each peer that Dial has connected to.
 	OnDial func(peer string, software model.Software)

@@ -30,7 +30,7 @@ type Link struct {
 	closed      bool
 }
 
-// NewLink returns a Link that dials at its first Send. onFailure runs on a goroutine of the Link, and may
+// NewLink returns a Link that dials at its first Send. onFailure runs on the Loop or on a goroutine of the Link, and may
 // call the Link's methods.
 func (e *Endpoint) NewLink(peerName, address string, channel Channel, onFailure func()) *Link {
 	return &Link{endpoint: e, peerName: peerName, address: address, channel: channel, onFailure: onFailure}
@@ -59,6 +59,10 @@ func (l *Link) sendWith(send func(*Conn, wire.Message) bool, message wire.Messag
 func (l *Link) runConn(ctx context.Context, conn *Conn, delay time.Duration) {
 	time.Sleep(delay)
 	socket, err := l.endpoint.dialPeer(ctx, l.peerName, l.address, l.channel, l.isBackground)
+	if err == nil && l.endpoint.Loop != nil && l.channel == ChannelLive {
+		l.endpoint.Loop.watchOutbound(conn, socket, func() { l.handleClose(conn) })
+		return
+	}
 	if err == nil {
 		conn.attachSocket(socket, nil)
 		// The peer sends nothing, so this read returns when either side ends the connection.

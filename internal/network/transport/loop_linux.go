@@ -49,6 +49,13 @@ func (l *Loop) ServeConn(conn *Conn, handle func(wire.Message), onClose func()) 
 	l.attachSocket(conn, conn.socket, handle, onClose)
 }
 
+// watchOutbound completes the Conn of a Link from the goroutine that has dialled.
+func (l *Loop) watchOutbound(conn *Conn, socket net.Conn, onClose func()) {
+	if !l.poller.Post(func() { l.attachSocket(conn, socket, func(wire.Message) { conn.Close() }, onClose) }) {
+		_ = socket.Close()
+	}
+}
+
 func (l *Loop) attachSocket(conn *Conn, socket net.Conn, handle func(wire.Message), onClose func()) {
 	plain := socket
 	if secured, isTLS := socket.(credentials.Conn); isTLS {

@@ -197,8 +197,7 @@ func testLinkOnALoopResumesAfterABlockAndReportsACrash(t *testing.T) {
 	var refusalCount atomic.Int64
 	endpoint.WrapConn = func(conn net.Conn, _ string) net.Conn { return fragmentingConn{conn, &isBlocked, &refusalCount} }
 	events := startLoop(t, &endpoint)
-	failures := make(chan struct{}, 16)
-	link := endpoint.NewPeerLink(PeerLinkOptions{PeerName: "n1", PeerAddress: server.address, OnFailure: func() { failures <- struct{}{} }})
+	link, failures := newTestLink(t, &endpoint, server.address)
 	for id := range uint64(2) {
 		isBlocked.Store(true)
 		refusalCount.Store(0)

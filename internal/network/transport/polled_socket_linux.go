@@ -159,7 +159,7 @@ func (s *polledSocket) receiveInput() (input []byte, delay time.Duration, err er
 	return input[:count], delay, err
 }
 
-// delayAcknowledgements keeps the kernel from answering messages that get no prompt reply with packets of their own.
+// delayAcknowledgements keeps the kernel from answering each message of a one-way connection with a packet of its own.
 // The kernel resets the option after a pause in the input.
 func (s *polledSocket) delayAcknowledgements() {
 	var isQuick int32

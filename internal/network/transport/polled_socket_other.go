@@ -8,3 +8,5 @@ import "net"
 type Loop struct{}
 
 func (*Loop) wrapConn(conn, _ net.Conn, _ Shaper, _ Channel) net.Conn { return conn }
+
+func (*Loop) watchOutbound(*Conn, net.Conn, func()) {}
