@@ -72,3 +72,6 @@ A review found that the waits were also gone before the finalization, when a del
 So no deletion is requested or recorded before cluster version 6 (`TestApprovalDeletesNothingBeforeTheFinalization`). Keeping the waits for that version would have kept the whole former mechanism.
 
 The search first skipped each key whose record was newer than the deletion, so `SALVOR.ACCEPT` or an expiry hid a collection's masked elements from it. Only a replay, an assignment or a delete now does (`TestArchiveSearchKeepsAKeyThatWasNotReplaced`).
+
+A block's range can start between a header and its elements, so the replay read such a collection without its header, and skipped it. The ranges now include each prefix of a bound that may own a record of the block
+(`TestOwnedRangesHaveEachCollectionOfABlockWhole`), and a masked element without a header is `damaged`.

@@ -48,11 +48,23 @@ func (d *Deletion) FindKeySet(file FileID) *DeletedKeySet {
 // GetFile returns the file of the blocks.
 func (m *Mask) GetFile() FileID { return m.Blocks[0].File }
 
-// ListOwnedRanges returns the keys of the blocks, and all other records of the collections at their bounds.
+// ListOwnedRanges returns the keys of the blocks, and all other records of each collection that has one of those.
 func (m *Mask) ListOwnedRanges() KeyRangeSet {
-	ranges := make([]KeyRange, len(m.Blocks))
-	for index, block := range m.Blocks {
-		ranges[index] = KeyRange{Start: GetOwner(block.Keys.Start), End: GetOwnedRange(GetOwner(block.Keys.AddUpperBound().End)).End}
+	var ranges []KeyRange
+	for _, block := range m.Blocks {
+		keys := block.Keys.AddUpperBound()
+		ranges = append(ranges, keys)
+		// A collection that crosses a bound is a prefix of it. A bound can lie between a header and its elements, or within ReservedKeyPart.
+		for _, bound := range [...][]byte{GetOwner(keys.Start), GetOwner(keys.End)} {
+			for size := range len(bound) + 1 {
+				if size < len(bound) && bound[size] != ReservedKeyPart[0] {
+					continue
+				}
+				if owner := bound[:size:size]; keys.Contains(owner) || keys.Overlaps(GetOwnedRange(owner)) {
+					ranges = append(ranges, KeyRange{Start: owner, End: append(owner, 0)}, GetOwnedRange(owner))
+				}
+			}
+		}
 	}
 	return joinKeyRanges(ranges)
 }

@@ -134,6 +134,8 @@ func (r *lossReplay) readMaskedKeys(ctx context.Context, item api.QuarantineItem
 				read[string(write.Key)] = &maskedKey{record: write, masking: write.Masking, through: mask.Through, file: mask.File, hasLostHeader: isLost}
 			} else if key != nil && write.Operation == api.OperationElement && write.Incarnation == key.record.Incarnation {
 				key.addElement(&write)
+			} else if key == nil && write.Operation == api.OperationElement && write.Masking != "" { // The item lacks its header.
+				omitted = api.MergeKeyRanges(omitted, []api.KeyRange{{Start: write.Key, End: write.Key}})
 			}
 		}
 	}

@@ -76,3 +76,9 @@
   replacement: '!isOwned'
   package: testing/incident
   test: TestArchiveSearchKeepsAKeyThatWasNotReplaced
+- name: mask_includes_a_collection_at_its_bound
+  file: model/mask.go
+  text: 'bound[size] != ReservedKeyPart[0]'
+  replacement: 'true'
+  package: model
+  test: TestOwnedRangesHaveEachCollectionOfABlockWhole
