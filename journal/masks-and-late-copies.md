@@ -75,3 +75,6 @@ The search first skipped each key whose record was newer than the deletion, so `
 
 A block's range can start between a header and its elements, so the replay read such a collection without its header, and skipped it. The ranges now include each prefix of a bound that may own a record of the block
 (`TestOwnedRangesHaveEachCollectionOfABlockWhole`), and a masked element without a header is `damaged`.
+
+The replay of a masked key counted as an assignment, so it superseded an older lost write although the key had only had an expiry or an increment since. `Replay.KeptBelow` has the primary record it as older content with later writes,
+which leaves that lost write `undecidable`, also when its disk returns after the masked item is purged.

@@ -501,7 +501,9 @@ func (r *replayRun) addRecords(scopeKey []byte, result model.ReplayResult) {
 			}
 			continue
 		}
-		if key.isUnchanged {
+		if r.KeptBelow != 0 { // The key has older content and later writes, so it neither supersedes a lost write nor counts as unchanged.
+			origin[0] = uint64(r.KeptBelow - 1)
+		} else if key.isUnchanged {
 			origin[1] = 1
 		}
 		if !r.IsCopy && !r.followsReplayedEntry(key) {

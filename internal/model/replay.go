@@ -46,6 +46,8 @@ type Replay struct {
 	HasKeptState bool
 	// PrecedesOtherLoss is set if a later approval has lost a write of one of the keys. That may have extended an expiry which has passed since.
 	PrecedesOtherLoss bool
+	// KeptBelow is nonzero for a masked key whose state may lack a lost assignment from that decree on. It needs MaskVersion.
+	KeptBelow Decree
 }
 
 // ReplayEvidence has the decrees on which the primary bases its decision of a Replay and of those that follow it.

@@ -83,8 +83,8 @@ func (z LaterWrites) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Replay) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint64(o, uint64(z.Decree))
 	o = msgp.AppendUint64(o, uint64(z.Branch))
 	o = msgp.AppendUint64(o, uint64(z.Since))
@@ -118,6 +118,7 @@ func (z *Replay) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.LossEnd))
 	o = msgp.AppendBool(o, z.HasKeptState)
 	o = msgp.AppendBool(o, z.PrecedesOtherLoss)
+	o = msgp.AppendUint64(o, uint64(z.KeptBelow))
 	return
 }
 
@@ -359,6 +360,18 @@ func (z *Replay) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0013 uint64
+			zb0013, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeptBelow")
+				return
+			}
+			z.KeptBelow = Decree(zb0013)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = SkipZeroField(bts)
 			if err != nil {
@@ -381,7 +394,7 @@ func (z *Replay) Msgsize() (s int) {
 	for za0003 := range z.Following {
 		s += 1 + msgp.BytesPrefixSize + len(z.Following[za0003].Key) + msgp.BytesPrefixSize + len(z.Following[za0003].Transaction)
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

@@ -24,7 +24,7 @@ const (
 const (
 	// StampedSectorVersion permits format 3 of the sectors of a node's log.
 	StampedSectorVersion ClusterVersion = 6
-	// MaskVersion permits Deletion.LastWrites and Time, Quarantined.Mask, wire.Task.Mask and wire.TaskReply.LastWrite.
+	// MaskVersion permits Deletion.LastWrites and Time, Quarantined.Mask, Replay.KeptBelow, wire.Task.Mask and wire.TaskReply.LastWrite.
 	MaskVersion ClusterVersion = 6
 	// ClusterPortVersion permits Definition.ClusterClientPorts and wire.RebuildReport.ClusterClientPort.
 	ClusterPortVersion ClusterVersion = 6

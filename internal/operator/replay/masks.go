@@ -162,7 +162,7 @@ func (m *maskedKeys) addKeys(mask *api.Mask, read map[string]*maskedKey, omitted
 // newMaskedTransaction returns the transaction that writes key again.
 func (r *lossReplay) newMaskedTransaction(key *maskedKey) *lostTransaction {
 	record := &key.record
-	replay := &model.Replay{Decree: record.TableDecree, Since: key.through}
+	replay := &model.Replay{Decree: record.TableDecree, Since: key.through, KeptBelow: r.findKeptBelow(record)}
 	t := &lostTransaction{request: model.Transaction{Protocol: 2, Replay: replay}, keys: []api.Text{record.Key}}
 	t.Operation, t.order.Decree, t.isCommitted, t.loss = record.Operation, record.TableDecree, true, &api.Loss{}
 	if key.masking == api.MaskingProven {
@@ -191,6 +191,18 @@ func (r *lossReplay) newMaskedTransaction(key *maskedKey) *lostTransaction {
 		t.withholdTransaction(model.ReplayLookup, OutcomeUndecidable, "an import had not finished the collection; run the import again")
 	}
 	return t
+}
+
+// findKeptBelow returns model.Replay.KeptBelow. It is 0 unless an approval has lost decrees between an assignment that record keeps and record.
+func (r *lossReplay) findKeptBelow(record *api.QuarantinedWrite) model.Decree {
+	below := min(cmp.Or(record.ValueBelow, record.TableDecree+1), cmp.Or(record.ExpiryBelow, record.TableDecree+1))
+	if record.Operation == api.OperationCollection {
+		below = min(below, record.Incarnation+1)
+	}
+	if r.findLoss(func(loss *api.Loss) bool { return loss.CountDecrees(record.TableDecree) > loss.CountDecrees(below-1) }) == nil {
+		return 0
+	}
+	return below
 }
 
 // listCollectionCommands returns the commands that replace a collection by that of key.

@@ -145,7 +145,8 @@ func TestLeaderRecordsNoDeletionBeforeTheFinalization(t *testing.T) {
 
 // The approval of decrees loses a write of a key, which the stale copy has in a lost block or writes again before it loses that.
 func TestLostWritesAreOrderedAgainstAMaskedKey(t *testing.T) {
-	runVariants(t, sim.Options{Nodes: 6, Configure: keepEntriesInLog}, map[string]bool{"older": true, "newer": false}, func(s *scenario, isOlder bool) {
+	variants := map[string]replay.Outcome{"older": replay.OutcomeChanged, "older than an expiry": replay.OutcomeUndecidable, "newer": replay.OutcomeApplied}
+	runVariants(t, sim.Options{Nodes: 6, Configure: keepEntriesInLog}, variants, func(s *scenario, expected replay.Outcome) {
 		writes := s.writeTable(100)
 		s.dropReplica(s.c)
 		for _, write := range []*sim.Call{writes[0], writes[len(writes)-1]} { // The second entry shows that the first is committed.
@@ -160,9 +161,16 @@ func TestLostWritesAreOrderedAgainstAMaskedKey(t *testing.T) {
 		s.decommissionNode(s.b)
 		s.approveLoss(0, s.requireUnproven(s.a, s.b).Loss)
 		s.waitUntilHealthy()
-		if isOlder {
+		switch expected {
+		case replay.OutcomeChanged:
 			writes[0] = s.putKey(writes[0].Key)
 			s.writeTable(0)
+		case replay.OutcomeUndecidable:
+			s.WithTransaction(model.Transaction{Commands: [][][]byte{{[]byte("EXPIRE"), []byte(writes[0].Key), []byte("100000")}}, Protocol: 2}, func() {
+				require.True(s.t, s.RouteRequest(wire.OperationTransaction, writes[0].Key).IsOK())
+			})
+			s.writeTable(0)
+		default:
 		}
 		late := s.getWriteSet()[slices.IndexFunc(s.getWriteSet(), func(node *sim.Node) bool { return node != s.getServer() })]
 		s.stopNodes(late)
@@ -176,12 +184,11 @@ func TestLostWritesAreOrderedAgainstAMaskedKey(t *testing.T) {
 		s.requireAbsent(writes[0])
 		s.startNodes(late, s.a)
 		s.pollUntil(time.Minute, "both nodes have an item", func() bool { return len(s.listItemsOf(late)) > 0 && len(s.listItemsOf(s.a)) > 0 })
-		if outcome := s.replayQuarantine()[writes[0].Key]; isOlder {
-			require.Equal(s.t, replay.OutcomeChanged, outcome, "the outcome of the lost delete")
-			s.requireValues(writes[0])
-		} else {
-			require.Equal(s.t, replay.OutcomeApplied, outcome, "the outcome of the lost delete")
+		require.Equal(s.t, expected, s.replayQuarantine()[writes[0].Key], "the outcome of the lost delete")
+		if expected == replay.OutcomeApplied {
 			s.requireAbsent(writes[0])
+		} else {
+			s.requireValues(writes[0])
 		}
 	})
 }

@@ -82,3 +82,9 @@
   replacement: 'true'
   package: model
   test: TestOwnedRangesHaveEachCollectionOfABlockWhole
+- name: masked_state_supersedes_no_write_that_it_lacks
+  file: kv/replay.go
+  text: 'r.KeptBelow != 0'
+  replacement: 'false'
+  package: testing/incident
+  test: TestLostWritesAreOrderedAgainstAMaskedKey
