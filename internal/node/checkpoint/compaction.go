@@ -19,6 +19,8 @@ type mergeState struct {
 	isPostponed bool
 	// unfinished is the last full merge that an installed step has left. It may no longer apply.
 	unfinished *table.FullMerge
+	// plannedGarbageSize is the estimate with which the last compaction started.
+	plannedGarbageSize int64
 	// mustMergeAllRuns is set from the end of a merge of the oldest runs that did not fit, until the next step.
 	mustMergeAllRuns bool
 	garbage          garbageState
@@ -97,6 +99,7 @@ func (s *Scheduler) maybeStartCompaction() {
 	}
 	*s.turn = MergeTurn{s, s.env.Now() + mergeTurnTimeout}
 	s.compaction, request.ID = s.newJob()
+	s.merges.plannedGarbageSize = request.GarbageSize
 	request.LaterEntries = s.replica.GetEntriesThrough(s.replica.GetLastDecree())
 	s.env.Tables.Compact(s.partition, request, func(compaction table.Compaction, err error) {
 		if errors.Is(err, engine.ErrNoMergeSpace) {

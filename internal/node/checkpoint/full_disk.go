@@ -133,7 +133,9 @@ func (s *Scheduler) tickFullDisk(now time.Duration) {
 	switch unfinished := s.merges.unfinished; {
 	case job.compaction.IsUsualStep() && len(s.replica.ListDecliners(job.offer.ID)) == 0:
 	case !unfinished.AppliesTo(s.replica.GetManifest()):
-		if s.GetGarbageSize() > job.offer.Manifest.GetSize()/2 {
+		// An output that a follower has no room for would otherwise keep the later deletes from every merge.
+		hasNewGarbage := s.GetGarbageSize()-s.merges.plannedGarbageSize > job.offer.Manifest.GetSize()/estimatedChangeDivisor
+		if s.GetGarbageSize() > job.offer.Manifest.GetSize()/2 || hasNewGarbage && len(s.replica.ListDecliners(job.offer.ID)) > 0 {
 			s.abandonCompaction()
 		}
 	case s.maybeRestartMerge():

@@ -26,6 +26,8 @@ type Replica interface {
 	MaybeSwitchBeforeReadBack(manifest *model.Manifest) bool
 	// DeleteAbandonedTables deletes the unneeded tables that a cancelled fetch has created.
 	DeleteAbandonedTables()
+	// MaybeReleaseTables deletes the tables that the replica no longer needs.
+	MaybeReleaseTables()
 	// HandleOfferFetched follows the successful fetch of an offer.
 	HandleOfferFetched()
 }

@@ -14,11 +14,11 @@ const maxUnpacedMergeSize = 8 << 20
 
 // FetchOffers starts to fetch the new offers, and forgets those that the primary no longer lists.
 func (i *Installer) FetchOffers(offers []wire.Offer, source model.NodeID) {
-	hasAbandoned := false
+	hasAbandoned, hasFetched := false, false
 	i.offers = slices.DeleteFunc(i.offers, func(fetch *tableFetch) bool {
 		withdrawn := !slices.ContainsFunc(offers, func(offer wire.Offer) bool { return offer.ID == fetch.id })
 		if withdrawn {
-			hasAbandoned = hasAbandoned || !fetch.done
+			hasAbandoned, hasFetched = hasAbandoned || !fetch.done, hasFetched || fetch.done
 			fetch.cancel()
 		}
 		return withdrawn
@@ -48,6 +48,10 @@ func (i *Installer) FetchOffers(offers []wire.Offer, source model.NodeID) {
 		})
 		fetch.id = offer.ID
 		i.offers = append(i.offers, fetch)
+	}
+	// A withdrawn output usually awaits its install entry. One that the primary has abandoned may hold the space of the next.
+	if hasFetched && i.declinedOffer != 0 {
+		i.replica.MaybeReleaseTables()
 	}
 }
 

@@ -142,3 +142,15 @@
   replacement: 'known.report.FreeBytes'
   package: testing/incident
   test: TestReclaimableSpaceOfATargetAdmitsACopy
+- name: declined_merge_yields_to_later_deletes
+  file: node/checkpoint/full_disk.go
+  text: '|| hasNewGarbage &&'
+  replacement: '|| false && hasNewGarbage &&'
+  package: testing/incident
+  test: TestDeletesOnDisksWithoutRoomForTheNewerRuns
+- name: follower_deletes_an_abandoned_output
+  file: node/install/offers.go
+  text: 'if hasFetched &&'
+  replacement: 'if false && hasFetched &&'
+  package: testing/incident
+  test: TestDeletesOnDisksWithoutRoomForTheNewerRuns
