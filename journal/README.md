@@ -89,6 +89,7 @@ The files that this index omits record bugs. Those named `row-NNN-*` carry the n
 - [block-transfer](block-transfer.md): one transfer path for checkpoints, catch-up, repair and scrub.
 - [rebuild-admission](rebuild-admission.md): the leader admits copies by refused writes per byte.
 - [lone-copies](lone-copies.md): the leader keeps the link of a lone source busy, and gives it no other work.
+- [io-scheduler](io-scheduler.md): one scheduler for background I/O, which holds a rate only where it can tell a queue from jitter.
 - [data-path](data-path.md): the CPU time of a copy, against a program that only copies.
 - [rebuild-progress](rebuild-progress.md), [headroom-of-targets](headroom-of-targets.md): copies that stall, and the space that a target keeps free.
 - [rebuild-controller](rebuild-controller.md), [rebuild-priority](rebuild-priority.md): a copy takes what live traffic leaves of a measured capacity.

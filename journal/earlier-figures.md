@@ -492,3 +492,20 @@ To copy 120 TB in an hour, each of 400 nodes needs 83 MB/s, or each of 200 needs
 
 On 24 nodes, latencies are lower than those of 56ceeca, but a Go client's operation takes twice the CPU time. On three nodes the write p99 is a third higher. The host withheld cores from the slowest run of each program.
 With `mark_holders=0`, the write p50 on three nodes was 1.9 (1.8-2.0) ms at bcd4d85d.
+
+## Three nodes on one disk, before the I/O scheduler
+
+`bench/rebuild.sh 12` copies 8.9 GB. The programs ran alternately on an idle machine, and no write failed.
+
+| Runs 1; 2; 3 | 56ceeca | f73fef31 |
+| --- | --- | --- |
+| Seconds | 24.0; 19.9; 14.9 | 22.4; about 34; 22.6 |
+| MB/s in and out of each node | 123; 149; 198 | 132; about 87; 131 |
+| Write p99 in the rebuild, ms | 100; 643; 45 | 39; 14; 44 |
+| With three copies | 8.5; 163; 14 | 8.8; not measured; 12 |
+
+The rebuild is slower than that of 56ceeca in two of three pairs, and its write p99 is lower, but still four times the baseline. Two runs of 56ceeca were shorter than the script's minimum of 20 s, and the host withheld cores from the second pair.
+An external timeout of 128 s ended five runs before the end of the script. It ended run 2 of f73fef31 before its baseline and checks, so its duration is estimated from its count of writes.
+The other five histories passed, and the four scrubs that finished found no damage.
+
+Without load, a node copied 365 (328-367) MB/s at 1280a29, in runs of 6 s from hard-linked sources. That is 74 to 84% of a program that only copies the files through TLS, at 3.7 to 4.0 CPU seconds per GB against that program's 2.0 to 2.3.
