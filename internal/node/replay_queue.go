@@ -12,8 +12,6 @@ import (
 
 const (
 	replayChunkSize = 32 << 10
-	// firstChunkSize spares a whole new chunk to each of the many replicas that have only a few entries.
-	firstChunkSize = 1 << 10
 	// queuedPrefixSize covers a queued record's LSN, decree, header length and payload length.
 	queuedPrefixSize = 8 + 8 + 4 + 4
 )
@@ -28,12 +26,10 @@ type replayChunk struct {
 // chunkPool holds the empty buffers of replayChunkSize.
 type chunkPool [][]byte
 
-func (p *chunkPool) takeBuffer(minSize int, isFirst bool) (buffer []byte) {
+func (p *chunkPool) takeBuffer(minSize int) (buffer []byte) {
 	if count := len(*p); count > 0 && minSize <= replayChunkSize {
 		buffer, *p = (*p)[count-1], (*p)[:count-1]
 		return buffer
-	} else if isFirst {
-		return make([]byte, 0, max(minSize, firstChunkSize))
 	}
 	return make([]byte, 0, max(minSize, replayChunkSize))
 }
@@ -58,7 +54,7 @@ type entryQueue struct {
 func (q *entryQueue) addRecord(record *wal.Record, decree model.Decree, pool *chunkPool) {
 	size := queuedPrefixSize + len(record.Header) + len(record.Payload)
 	if count := len(q.chunks); count == 0 || cap(q.chunks[count-1].data)-len(q.chunks[count-1].data) < size {
-		q.chunks = append(q.chunks, replayChunk{data: pool.takeBuffer(size, count == 0)})
+		q.chunks = append(q.chunks, replayChunk{data: pool.takeBuffer(size)})
 	}
 	chunk, order := &q.chunks[len(q.chunks)-1], binary.LittleEndian
 	data := order.AppendUint64(order.AppendUint64(chunk.data, uint64(record.LSN)), uint64(decree))
