@@ -78,3 +78,8 @@ A block's range can start between a header and its elements, so the replay read 
 
 The replay of a masked key counted as an assignment, so it superseded an older lost write although the key had only had an expiry or an increment since. `Replay.KeptBelow` has the primary record it as older content with later writes,
 which leaves that lost write `undecidable`, also when its disk returns after the masked item is purged.
+
+## The purge
+
+Four of those findings had one shape: the replay misjudged or omitted a masked key, and the purge, which trusted it, destroyed the only copy. The invariant is therefore separate: *no outcome of a replay permits the deletion of an item
+that may have keys of an approved block.* Such a purge needs `--force`, as in cluster version 5. The runs on real processes above preceded this rule. A finer one, which compares the item's raw keys with the replay's rows, is not built.

@@ -113,6 +113,9 @@ func listPartitionsInNeed(o operation, items []api.QuarantineItem) (partitions [
 		}
 		if errors.Is(err, errNeeded) || errors.Is(err, replay.ErrMissingReport) {
 			partitions = append(partitions, id)
+		} else if errors.Is(err, replay.ErrMaskedKeys) {
+			o.PrintErrf("Partition %d: %v.\n", id, err)
+			partitions = append(partitions, id)
 		} else if errors.Is(err, replay.ErrUnreportedLoss) {
 			o.PrintErrf("Partition %d: %v; review it with 'salvor quarantine export'.\n", id, err)
 			partitions = append(partitions, id)

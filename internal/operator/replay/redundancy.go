@@ -17,10 +17,16 @@ import (
 // ErrUnreportedLoss is the result of CheckRedundancy for an item that may have the last copy of a write.
 var ErrUnreportedLoss = errors.New("the partition lacks a committed write that no replay covers")
 
+// ErrMaskedKeys is its result for items that may have keys of an approved block, whatever a replay has decided about those.
+var ErrMaskedKeys = errors.New("an item may have the only copy of keys of an approved lost block: replay or export them, and then purge with --force")
+
 // CheckRedundancy compares the committed writes that Run skips with the partition, so that a purge does not depend on the
 // loss reports alone. It writes nothing.
 func CheckRedundancy(ctx context.Context, options *Options) error {
 	r := &lossReplay{Options: options}
+	if len(r.listApprovedBlocks()) > 0 {
+		return ErrMaskedKeys
+	}
 	for _, item := range r.Items {
 		cursor := []byte{wire.CursorEntries}
 		if item.CheckpointDecree != 0 {

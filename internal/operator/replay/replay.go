@@ -220,9 +220,8 @@ func (r *lossReplay) findLossOfWrite(ballot model.Ballot, decree model.Decree) *
 	return r.findLoss(func(loss *api.Loss) bool { return loss.HasReceipt(ballot, decree) })
 }
 
-// reportApprovedBlocks reports each approved lost block whose keys an item may have, in some version.
-func (r *lossReplay) reportApprovedBlocks() error {
-	var ranges []api.KeyRange
+// listApprovedBlocks returns each approved lost block whose keys an item may have, in some version.
+func (r *lossReplay) listApprovedBlocks() (ranges []api.KeyRange) {
 	for _, approval := range r.Approvals {
 		if approval.Loss != nil && slices.ContainsFunc(r.Items, func(item api.QuarantineItem) bool {
 			return item.FirstDecree <= approval.Loss.BestCopy.Decree
@@ -230,8 +229,10 @@ func (r *lossReplay) reportApprovedBlocks() error {
 			ranges = append(ranges, approval.Loss.KeyRanges...)
 		}
 	}
-	return r.reportBlocks(ranges)
+	return ranges
 }
+
+func (r *lossReplay) reportApprovedBlocks() error { return r.reportBlocks(r.listApprovedBlocks()) }
 
 func (r *lossReplay) reportBlocks(ranges []api.KeyRange) error {
 	for _, keys := range ranges {

@@ -249,4 +249,6 @@ func TestItemThatMayHaveKeysOfAnApprovedBlockNeedsAReview(t *testing.T) {
 	require.Empty(t, f.runReplay(t, Options{}))
 	f.addCheckpoint(8, 5)
 	require.Equal(t, []string{"k@0 damaged"}, f.runReplay(t, Options{}))
+	options := &Options{Quarantine: f, Store: f, Items: f.items, Approvals: []api.Event{{Loss: &f.loss}}}
+	require.ErrorIs(t, CheckRedundancy(t.Context(), options), ErrMaskedKeys)
 }

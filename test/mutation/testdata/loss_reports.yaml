@@ -126,8 +126,8 @@
   test: TestApprovalOfClusterVersion1IsNotUndone
 - name: purge_keeps_the_keys_of_an_approved_block
   file: operator/replay/replay.go
-  text: 'return r.reportBlocks(ranges)'
-  replacement: 'return r.reportBlocks(ranges[:0])'
+  text: 'r.reportBlocks(r.listApprovedBlocks())'
+  replacement: 'r.reportBlocks(nil)'
   package: operator/replay
   test: TestItemThatMayHaveKeysOfAnApprovedBlockNeedsAReview
 - name: purge_keeps_a_write_that_a_replay_blocks

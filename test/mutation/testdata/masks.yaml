@@ -88,3 +88,9 @@
   replacement: 'false'
   package: testing/incident
   test: TestLostWritesAreOrderedAgainstAMaskedKey
+- name: purge_of_masked_keys_needs_force
+  file: operator/replay/redundancy.go
+  text: 'len(r.listApprovedBlocks()) > 0'
+  replacement: 'false'
+  package: operator/replay
+  test: TestItemThatMayHaveKeysOfAnApprovedBlockNeedsAReview
