@@ -126,6 +126,7 @@ The files that this index omits record bugs. Those named `row-NNN-*` carry the n
 
 ## Code and verification
 
+- [independent-tests-of-version-6](independent-tests-of-version-6.md): what non-authors ran against the new mechanisms, their finds and their leads.
 - [removal-of-old-gates](removal-of-old-gates.md): only the last release rolls, and one entry migrates earlier metadata.
 - [split-of-the-replica](split-of-the-replica.md), [split-of-the-leader](split-of-the-leader.md), [meta-packages](meta-packages.md): each piece of state has one owner.
 - [simulation](simulation.md), [simulation-bias](simulation-bias.md): the shipped code under seeded faults, with modelled consensus.

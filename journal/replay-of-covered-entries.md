@@ -24,4 +24,7 @@ Entry headers then lost the first pass of `Decode`, which was 11% of that profil
 **Costs.** A replayed entry pins its header too, about a third more memory until the next checkpoint. With an archive or a feed consumer, the released entries may be needed, so all are decoded: 0.91 s, which misses the goal of 0.7.
 The removal record that would tell comes after the checkpoint. Holding the covered chunks until that record is the next step.
 
+**Nearly empty logs are slower.** When 250 local nodes start at once, the median replay took 127 to 270 ms in six runs, against 79 to 116 with e2314da2. The time to writable still fell.
+My guess was the 32 KiB chunk of each idle replica. A first chunk of 1 KiB (cbadd3c6, reverted) changed nothing, so the cause is unknown.
+
 **A find.** The property test against a replay of every record differed at first. The reference was wrong: after a checkpoint that moves backwards, which only a lost truncation produces, `countThrough` assumed consecutive decrees.
