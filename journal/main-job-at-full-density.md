@@ -41,7 +41,7 @@ A block's digest covers its partition, so the emulation computes each table's di
 - A device's own cache: the host sees the same 10 GB again and again. The guest's page cache is bypassed.
 - **Merges of large runs.** The run with eleven runs shows their cost in e2314da2 (below). By reading, more is hidden: from 80% full, garbage weighs three times, so an ordinary 10 to 16% of garbage makes every full merge due at once.
   The survivors pass 80% in the second half of the hour.
-- The emulation's own cost counts as the server's. With eleven runs, digest trees were 4.7% of a node's profile, and their cache holds up to 64 MB.
+- The emulation's own cost counts as the server's. With eleven runs, digest trees were 4.7% of a node's profile, and their cache holds about 90 MB.
 
 ### Against real files
 
