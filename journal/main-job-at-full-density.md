@@ -86,3 +86,61 @@ Apart from the lone copies, 52 probes of writable partitions failed. The history
 
 With eleven runs in each partition (one run of 449 s on the same machines), n27 sent 65 MB/s, the median node received 120 MB/s with the merges' output, and the write p50 and p99 were 173 and 406 ms.
 The first garbage estimates of all 120 primaries of a node are due together, 313 s after its start. They took 27% of n27's CPU time in a profile of 10 s, outside any budget.
+
+## The hour in 47e55000
+
+**One run, with emulated tables**, on the machines and with the seed of the run above. The build has the I/O scheduler, the new data path and the priority of lone sources. It also shared one connection between two nodes, which 70976d8b reverted,
+and it lacks the spacing of garbage estimates. The figures of 47e55000 end after 3,083 s, before the check of its history.
+
+| Seconds from the loss | Limit | Half | 90% | Last |
+| --- | --- | --- | --- | --- |
+| Partitions with two copies are writable | 0.41 | 0.49 | 0.56 | 0.61 |
+| Lone copies are writable | 1,719: n27's 590 GB over its bare 343 MB/s | 827 | 2,097 | 2,376 |
+| Three copies | 1,299: all bytes over all links | 1,523 | 2,815 | Extrapolated: 3,260 |
+
+| The median node | Server, cores | Tunnel and kernel | Idle | Stolen | Out; in, MB/s | Disk busy | Write p50; p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 0.52 | 0.91 | 1.40 | 0.04 | 4; 5 | 22% | 26; 72 |
+| Beside a bare TCP copy of 110 MB/s | 0.50 | 1.45 | 0.85 | 0.13 | 114; 115 | 24% | 59; 241 |
+| Of 167 MB/s | 0.46 | 1.53 | 0.62 | 0.29 | 171; 172 | 23% | 113; 453 |
+| In the rebuild, until 2,793 s | 0.88 | 1.22 | 0.62 | 0.22 | 121; 143 | 32% | 113; 268 |
+
+- **The machines now mostly compute**, more than half of it in the tunnel. An unpaced bare copy beside the load reaches only about 235 MB/s. The write p99 is 1.1 times that beside the slower bare copy. Each bare copy lasted only 15 s.
+- **The lone copies took 1.38 times their limit, against a goal of 1.3.** n27's link was full: it sent 360 MB/s, more than its bare measurement of 3 s. But only 590 of its 855 GB were second copies. The rest served third copies, which a lower priority did not prevent.
+  Without those it would have finished after about 1,650 s. Third copies should not read from a node that has lone copies. The report's extrapolation counts all sent bytes, so it was too low for this run, and may be for e2314da2's.
+- From 190 to about 370 s every node was a quarter slower. Garbage estimates took 34% of n27's profile then, a quarter of that in the emulation.
+- Eight probes failed before the loss, beside the bare copy of 250 MB/s. None failed after it.
+- Towards the end, the median node's rate falls to about 80 MB/s.
+
+## Half of the racks
+
+All runs used the same 48 machines, which are not those of the hour, and passed their history checks. The order was e2314da2, 01c12946, and so on alternately; then 17a50cf2, e2314da2 and 17a50cf2. 01c12946 has the shared connections.
+
+| Each run | e2314da2 | 01c12946 | 17a50cf2 |
+| --- | --- | --- | --- |
+| Last partition with two copies is writable, s | 0.56; 0.63; 0.88; 0.59 | 0.56; 0.58; 0.58 | 0.62; 0.58 |
+| Sources have finished their second copies: half, s | 13; 12.9; 13.2; 13.2 | 11.4; 11.3; 11.1 | 11.2; 10.4 |
+| 90% | 16.1; 15.4; 17.6; 15 | 12.3; 11.5; 12 | 12.7; 12.9 |
+| Last | 18.5; 16.7; 31; 23.2 | 17.5; 12.3; 12.4 | 16.7; 14.6 |
+| Limit: the slowest source's bytes over its bare link, without the 5 s of `replace_lone_after` | 4.62; 5.03; 2.66; 8.32 | 5.7; 5.72; 2 | 4.26; 10.1 |
+| After the return: last dead partition with two copies is writable, s | 0.90; 1.15; 1.06; 1.09 | 1.1; 1.16; 1.38 | 1.33; 1.37 |
+| Last with one copy | 11.4; 10.3; 10.6; 10.4 | 7.72; 7.84; 7.56 | 7.84; 8.06 |
+| Third copies, s from `replace_after=5s` | 10.5; 11; 12.5; 8.51 | 10; 6.51; 9.01 | 11; 9.51 |
+| Write p50 before the fault, ms | 30.2; 34.6; 27.1; 29.1 | 22.4; 26.2; 20.4 | 27.6; 26.1 |
+| Write p99 | 72.2; 87.6; 143; 99.8 | 128; 78.3; 62.2 | 109; 75.3 |
+| Write p99 during the second copies | 216; 223; 270; 272 | 268; 206; 160 | 414; 512 |
+| Packets that the median node sends a second | 15,987; 15,437; 16,499; 16,997 | 11,125; 10,160; 11,311 | 11,970; 11,922 |
+| Its busy cores, with the tunnel | 1.86; 1.86; 1.87; 1.89 | 1.48; 1.43; 1.54 | 1.57; 1.53 |
+| Cores of the metadata leader | 0.67; 0.78; 0.65; 0.64 | 0.30; 0.32; 0.33 | 0.33; 0.31 |
+
+Two earlier builds, with one run each, found bugs that no simulation had:
+
+| Build | Sources: half; last, s | Cause |
+| --- | --- | --- |
+| c6799dc4, the first I/O scheduler | 17.9; 26.2 | It took the tunnels' jitter for a queue. Sources sent about 40 MB/s, with a core idle |
+| 47e55000 | 14.9; 40.7 | One VM with 1.9 cores stolen sent 5 to 25 MB/s. Three more sources ended when it had received its last copy |
+
+My first reading of that tail compared it with a run of e2314da2 in which the same VM had lost only 0.2 cores. That was no fair comparison, and the release too has had a tail of 31 s.
+
+In the last builds the first byte moves after about 6 s, of which 5 are `replace_lone_after`. The median source then needs 5 s for under 1 GB, and has one core idle. That, and the slow VMs, remain between the result and the limit.
+The write p99 varies more between runs than between builds, so these runs show no change in it before the fault. During the second copies, whose period includes the failover, 17a50cf2 has almost twice the release's p99, and 01c12946 does not. The cause is not traced.
