@@ -90,13 +90,13 @@ The first garbage estimates of all 120 primaries of a node are due together, 313
 ## The hour in 47e55000
 
 **One run, with emulated tables**, on the machines and with the seed of the run above. The build has the I/O scheduler, the new data path and the priority of lone sources. It also shared one connection between two nodes, which 70976d8b reverted,
-and it lacks the spacing of garbage estimates. The figures of 47e55000 end after 3,083 s, before the check of its history.
+and it lacks the spacing of garbage estimates. Its history passed the check.
 
 | Seconds from the loss | Limit | Half | 90% | Last |
 | --- | --- | --- | --- | --- |
 | Partitions with two copies are writable | 0.41 | 0.49 | 0.56 | 0.61 |
 | Lone copies are writable | 1,719: n27's 590 GB over its bare 343 MB/s | 827 | 2,097 | 2,376 |
-| Three copies | 1,299: all bytes over all links | 1,523 | 2,815 | Extrapolated: 3,260 |
+| Three copies | 1,299: all bytes over all links | 1,523 | 2,815 | **3,396** |
 
 | The median node | Server, cores | Tunnel and kernel | Idle | Stolen | Out; in, MB/s | Disk busy | Write p50; p99, ms |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -110,7 +110,7 @@ and it lacks the spacing of garbage estimates. The figures of 47e55000 end after
   Without those it would have finished after about 1,650 s. Third copies should not read from a node that has lone copies. The report's extrapolation counts all sent bytes, so it was too low for this run, and may be for e2314da2's.
 - From 190 to about 370 s every node was a quarter slower. Garbage estimates took 34% of n27's profile then, a quarter of that in the emulation.
 - Eight probes failed before the loss, beside the bare copy of 250 MB/s. None failed after it.
-- Towards the end, the median node's rate falls to about 80 MB/s.
+- **The hour is met with 6% to spare, at 2.6 times the limit.** The limit ignores the live load's CPU time. The last four targets received 106 to 112 MB/s, about the rate that the deadline needs, against 130 for the median one. The estimate of `status` implied a total of 2,450 to 3,200 s in the first half, so it was up to 28% too low.
 
 ## Half of the racks
 

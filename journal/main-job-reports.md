@@ -97,7 +97,7 @@ Check passed: 1015958 operations on 98134 keys, with 616440 acknowledged writes 
 
 ## The hour in 47e55000
 
-Scenario hour, seed 1: 40 nodes, 4800 partitions of 9996 MB, 90000 writes/s. The records end 3083 s after the fault.
+Scenario hour, seed 1: 40 nodes, 4800 partitions of 9996 MB, 90000 writes/s. The records end 3401 s after the fault.
 The generated tables are EMULATED, on disks of 4800 GB.
 
 | Bare limits of the nodes | Lowest | Median | Highest |
@@ -116,8 +116,8 @@ The generated tables are EMULATED, on disks of 4800 GB.
 | Fault: partitions with 2 running copies are writable | 1262 | 0.41 | a lease and two writes | 0.49 | 0.56 | 0.61 |
 | Fault: partitions with 1 running copies are writable | 88 | 1719 | the busiest source's bytes over its link | 827 | 2097 | 2376 |
 | Fault: sources have finished their second copies | 2 | 1719 | the busiest source's bytes over its link | 849 | 2376 | 2376 |
-| Partitions have three copies | 1350 | 1299 | all missing bytes over all links | 1523 | 2815 | unfinished; EXTRAPOLATED 3264 |
-| Targets have received 99% of their copies | 36 | 1299 | all missing bytes over all links | unfinished | unfinished | unfinished; EXTRAPOLATED 3264 |
+| Partitions have three copies | 1350 | 1299 | all missing bytes over all links | 1523 | 2815 | 3396 |
+| Targets have received 99% of their copies | 36 | 1299 | all missing bytes over all links | 3129 | 3291 | 3380 |
 
 | Fault: sources have finished their second copies: the last, and the median | Seconds | Lone copies finished | GB | First 1% after, s | MB/s | Bare MB/s | Idle cores | Stolen cores |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -126,11 +126,11 @@ The generated tables are EMULATED, on disks of 4800 GB.
 
 | Targets have received 99% of their copies: the last, and the median | Seconds | Lone copies finished | GB | First 1% after, s | MB/s | Bare MB/s | Idle cores | Stolen cores |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| n0 | unfinished |  | 402 | 30 | 130 | 314 | 0.48 | 0.29 |
-| n1 | unfinished |  | 441 | 48.8 | 143 | 259 | 0.65 | 0.29 |
-| n10 | unfinished |  | 311 | 40 | 101 | 188 | 0.58 | 0.29 |
-| n11 | unfinished |  | 461 | 36.3 | 150 | 377 | 0.79 | 0.17 |
-| n27 | unfinished |  | 91.6 | 2410 | 29.7 | 247 | 0.51 | 0.32 |
+| n34 | 3380 |  | 360 | 41.3 | 106 | 311 | 0.49 | 0.30 |
+| n8 | 3350 |  | 370 | 42.5 | 110 | 336 | 0.65 | 0.20 |
+| n17 | 3309 |  | 360 | 33.8 | 109 | 229 | 0.51 | 0.30 |
+| n4 | 3291 |  | 369 | 30 | 112 | 368 | 0.63 | 0.35 |
+| n35 | 3129 |  | 408 | 32.5 | 130 | 282 | 0.64 | 0.23 |
 
 | The median machine | Cores: server | All busy | Idle | Stolen | Link MB/s: out | In | Packets/s out | Disk busy, % | Disk MB/s: read | Written | Largest server, MB |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -139,10 +139,10 @@ The generated tables are EMULATED, on disks of 4800 GB.
 | Beside a bare TCP copy of up to 167 MB/s | 0.46 | 1.99 | 0.62 | 0.29 | 171 | 172 | 9771 | 23.1 | 44.9 | 18.7 | 533 |
 | Beside a bare TCP copy of up to 250 MB/s | 0.41 | 2.08 | 0.43 | 0.43 | 239 | 234 | 9440 | 21.6 | 42.4 | 15.6 | 604 |
 | Until 90%: Fault: sources have finished their second copies | 0.88 | 2.09 | 0.52 | 0.23 | 241 | 3.9 | 10225 | 31.3 | 246 | 11.5 | 2595 |
-| Until 90%: Targets have received 99% of their copies | 0.88 | 2.09 | 0.64 | 0.21 | 118 | 133 | 8314 | 31.2 | 146 | 150 | 2813 |
+| Until 90%: Targets have received 99% of their copies | 0.87 | 2.06 | 0.66 | 0.20 | 111 | 128 | 8323 | 31 | 144 | 142 | 2813 |
 | The leader before the fault | 0.48 | 1.04 | 1.74 | 0.01 | 0.69 | 1.42 | 2126 | 2.44 | 0.11 | 0.70 | 214 |
 | The leader in the 15 s after it | 0.54 | 1.05 | 1.66 | 0.20 | 1.01 | 1.26 | 2047 | 3.6 | 0.12 | 0.77 | 223 |
-| The loaders | 0.00 | 1.69 | 1.14 | 0.05 | 11.8 | 1.56 | 24787 | 0.01 | 0.01 | 0.02 | 0.00 |
+| The loaders | 0.00 | 1.71 | 1.12 | 0.06 | 11.7 | 1.59 | 24634 | 0.01 | 0.01 | 0.02 | 0.00 |
 
 | Writes, in ms, over each loader's intervals of 5 s. The limit is 2.68: two round trips and a sync | Successful a second | Median p50 | Median p99 | 90th percentile of the p99 | Highest p99 | Errors |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -151,43 +151,45 @@ The generated tables are EMULATED, on disks of 4800 GB.
 | Beside a bare TCP copy of up to 167 MB/s | 89330 | 113 | 453 | 520 | 520 |  |
 | Beside a bare TCP copy of up to 250 MB/s | 89646 | 183 | 713 | 819 | 819 |  |
 | Until 90%: Fault: sources have finished their second copies | 89550 | 114 | 268 | 342 | 557 | READONLY 1056518, TIMEOUT 552 |
-| Until 90%: Targets have received 99% of their copies | 89655 | 112 | 266 | 338 | 557 | READONLY 1056524, TIMEOUT 552 |
+| Until 90%: Targets have received 99% of their copies | 89678 | 112 | 264 | 338 | 594 | READONLY 1056524, TIMEOUT 552 |
 
 | Seconds from the fault | Healthy; degraded; read-only; dead | Received MB/s of the median node | Highest sent | Estimate of status, s | Write p50 | p99 | Errors | Conditions |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 0.00 | 4800; 0; 0; 0 | 0.00 | 0.00 | 0.00 | 26.1 | 71.7 |  |  |
-| 130 | 3473; 1245; 82; 0 | 125 | 374 | 2616 | 112 | 255 | READONLY 205150, TIMEOUT 552 | partitions_degraded partitions_read_only rebuild_hindered |
-| 260 | 3535; 1190; 75; 0 | 126 | 344 | 2413 | 135 | 330 | READONLY 134505 | partitions_degraded partitions_read_only rebuild_hindered |
-| 390 | 3587; 1145; 68; 0 | 124 | 398 | 2313 | 137 | 358 | READONLY 113978 | partitions_degraded partitions_read_only rebuild_hindered |
-| 520 | 3647; 1092; 61; 0 | 133 | 458 | 1947 | 114 | 283 | READONLY 96728 | partitions_degraded partitions_read_only rebuild_hindered |
-| 650 | 3703; 1043; 54; 0 | 140 | 347 | 1839 | 112 | 247 | READONLY 81951 | partitions_degraded partitions_read_only rebuild_hindered |
-| 780 | 3765; 990; 45; 0 | 133 | 369 | 1699 | 113 | 247 | READONLY 70039 | partitions_degraded partitions_read_only rebuild_hindered |
-| 910 | 3828; 932; 40; 0 | 127 | 371 | 1931 | 115 | 270 | READONLY 60871 | mark_holders_missing partitions_degraded partitions_read_only rebuild_hindered |
-| 1040 | 3896; 867; 37; 0 | 132 | 418 | 1704 | 114 | 272 | READONLY 53069 | partitions_degraded partitions_read_only rebuild_hindered |
-| 1170 | 3956; 810; 34; 0 | 139 | 370 | 1633 | 114 | 261 | READONLY 47587 | disk_space_low partitions_degraded partitions_read_only rebuild_hindered |
-| 1300 | 4015; 754; 31; 0 | 127 | 359 | 1736 | 111 | 254 | READONLY 41527 | disk_space_low partitions_degraded partitions_read_only |
-| 1430 | 4078; 695; 27; 0 | 132 | 385 | 1282 | 116 | 259 | READONLY 35889 | disk_space_low partitions_degraded partitions_read_only |
-| 1560 | 4145; 632; 23; 0 | 132 | 433 | 1225 | 119 | 272 | READONLY 29904 | disk_space_low partitions_degraded partitions_read_only |
-| 1690 | 4206; 574; 20; 0 | 131 | 457 | 1080 | 116 | 283 | READONLY 25558 | disk_space_low partitions_degraded partitions_read_only |
-| 1820 | 4262; 521; 17; 0 | 125 | 428 | 1015 | 112 | 274 | READONLY 21361 | disk_space_low partitions_degraded partitions_read_only |
-| 1950 | 4321; 466; 13; 0 | 127 | 433 | 863 | 112 | 256 | READONLY 15992 | disk_space_low partitions_degraded partitions_read_only |
-| 2080 | 4370; 420; 10; 0 | 113 | 427 | 775 | 107 | 268 | READONLY 11889 | disk_space_low partitions_degraded partitions_read_only |
-| 2210 | 4425; 370; 5; 0 | 115 | 439 | 736 | 110 | 257 | READONLY 7220 | disk_space_low partitions_degraded partitions_read_only |
-| 2340 | 4475; 324; 1; 0 | 122 | 470 | 551 | 110 | 268 | READONLY 3084 | disk_space_low partitions_degraded partitions_read_only |
-| 2470 | 4525; 275; 0; 0 | 119 | 399 | 563 | 112 | 279 | READONLY 222 | disk_space_low partitions_degraded |
-| 2600 | 4579; 221; 0; 0 | 119 | 309 | 559 | 111 | 279 |  | disk_space_low partitions_degraded |
-| 2730 | 4638; 162; 0; 0 | 109 | 372 | 460 | 105 | 253 |  | disk_space_low partitions_degraded |
-| 2860 | 4679; 121; 0; 0 | 95.9 | 305 | 365 | 103 | 272 |  | disk_space_low partitions_degraded |
-| 2990 | 4721; 79; 0; 0 | 83.5 | 300 | 256 | 93.2 | 240 |  | disk_space_low partitions_degraded |
-| 3083 | 4745; 55; 0; 0 | 81.6 | 316 | 229 | 87 | 248 |  | disk_space_low partitions_degraded |
+| 145 | 3480; 1239; 81; 0 | 127 | 377 | 2582 | 113 | 260 | READONLY 222016, TIMEOUT 552 | partitions_degraded partitions_read_only rebuild_hindered |
+| 290 | 3547; 1179; 74; 0 | 119 | 339 | 2390 | 139 | 336 | READONLY 145238 | partitions_degraded partitions_read_only rebuild_hindered |
+| 435 | 3609; 1125; 66; 0 | 128 | 443 | 2038 | 121 | 346 | READONLY 121666 | partitions_degraded partitions_read_only rebuild_hindered |
+| 580 | 3677; 1067; 56; 0 | 131 | 399 | 2301 | 112 | 257 | READONLY 101312 | partitions_degraded partitions_read_only rebuild_hindered |
+| 725 | 3739; 1013; 48; 0 | 134 | 349 | 1746 | 112 | 246 | READONLY 84059 | partitions_degraded partitions_read_only rebuild_hindered |
+| 870 | 3807; 952; 41; 0 | 136 | 307 | 2097 | 115 | 270 | READONLY 71476 | partitions_degraded partitions_read_only rebuild_hindered |
+| 1015 | 3877; 885; 38; 0 | 138 | 423 | 1700 | 115 | 272 | READONLY 60904 | partitions_degraded partitions_read_only |
+| 1160 | 3953; 812; 35; 0 | 142 | 378 | 1510 | 114 | 261 | READONLY 53556 | disk_space_low partitions_degraded partitions_read_only |
+| 1305 | 4018; 751; 31; 0 | 129 | 359 | 1730 | 111 | 255 | READONLY 46723 | disk_space_low partitions_degraded partitions_read_only |
+| 1450 | 4092; 682; 26; 0 | 133 | 390 | 1272 | 116 | 260 | READONLY 39399 | disk_space_low partitions_degraded partitions_read_only |
+| 1595 | 4158; 619; 23; 0 | 129 | 444 | 1163 | 120 | 281 | READONLY 32222 | disk_space_low partitions_degraded partitions_read_only |
+| 1740 | 4231; 549; 20; 0 | 126 | 455 | 1003 | 115 | 283 | READONLY 27217 | disk_space_low partitions_degraded partitions_read_only |
+| 1885 | 4293; 493; 14; 0 | 124 | 429 | 912 | 111 | 261 | READONLY 21171 | disk_space_low partitions_degraded partitions_read_only |
+| 2030 | 4351; 439; 10; 0 | 112 | 416 | 825 | 110 | 261 | READONLY 15020 | disk_space_low partitions_degraded partitions_read_only |
+| 2175 | 4410; 384; 6; 0 | 114 | 446 | 725 | 110 | 262 | READONLY 9748 | disk_space_low partitions_degraded partitions_read_only |
+| 2320 | 4463; 335; 2; 0 | 119 | 452 | 570 | 110 | 262 | READONLY 4376 | disk_space_low partitions_degraded partitions_read_only |
+| 2465 | 4524; 276; 0; 0 | 118 | 405 | 627 | 112 | 276 | READONLY 421 | disk_space_low partitions_degraded |
+| 2610 | 4584; 216; 0; 0 | 119 | 309 | 406 | 111 | 279 |  | disk_space_low partitions_degraded |
+| 2755 | 4644; 156; 0; 0 | 109 | 361 | 481 | 105 | 259 |  | disk_space_low partitions_degraded |
+| 2900 | 4692; 108; 0; 0 | 94.6 | 309 | 350 | 96.8 | 261 |  | disk_space_low partitions_degraded |
+| 3045 | 4732; 68; 0; 0 | 81.9 | 333 | 236 | 89.6 | 246 |  | disk_space_low partitions_degraded |
+| 3190 | 4768; 32; 0; 0 | 65.3 | 316 | 119 | 84 | 251 |  | disk_space_low partitions_degraded |
+| 3335 | 4797; 3; 0; 0 | 0.00 | 213 | 48.4 | 76.8 | 229 |  | disk_space_low partitions_degraded rebuild_hindered |
+| 3401 | 4800; 0; 0; 0 | 0.00 | 106 | 0.00 | 37.6 | 137 |  | disk_space_low |
 
-Apart from the fault, 8 probes failed, and 97 others took over 1 s.
+Apart from the fault, 8 probes failed, and 122 others took over 1 s.
 - Partition 202 at -38.6 s, for 2.5 s: TRYAGAIN request not applied: partition 202 on n26: the partition is overloaded: earlier writes await their commit
 - Partition 1803 at -38.6 s, for 2.48 s: TRYAGAIN request not applied: partition 1803 on n26: the partition is overloaded: earlier writes await their commit
 - Partition 3723 at -38.6 s, for 2.36 s: TRYAGAIN request not applied: partition 3723 on n26: the partition is overloaded: earlier writes await their commit
 - Partition 2466 at -38.6 s, for 2.45 s: TRYAGAIN request not applied: partition 2466 on n26: the partition is overloaded: earlier writes await their commit
 
-The history: NOT CHECKED yet
+The history: exit code 0
+Check passed: 3646304 operations on 167268 keys, with 2317336 acknowledged writes and 2 of unknown outcome.
+0 lost writes, 0 violations, 0 unverified keys without a final read.
 
 ## Half of the racks in e2314da2, the fourth run
 
