@@ -1,7 +1,7 @@
 # Design decisions
 
 Each entry has the problem, the options with their numbers, and the choice. It describes the build of its day; [docs/](../README.md#documentation) describes the present one.
-The files that this index omits record bugs. Those named `row-NNN-*` carry the number that tests use.
+The files in [`bugs/`](bugs) record bugs. Those named `row-NNN-*` carry the number that tests use.
 
 ## Replication and failure detection
 
@@ -77,7 +77,7 @@ The files that this index omits record bugs. Those named `row-NNN-*` carry the n
 - [checkpoint-interval](checkpoint-interval.md): write amplification against replay time.
 - [merge-queue](merge-queue.md): merges are queued, and paced by the write rate.
 - [merge-steps](merge-steps.md), [full-disks](full-disks.md): a full node merges in steps, and keeps a reserve for deletes.
-- [row-850](row-850-garbage-shares-the-reserve.md): space that merges will free counts as free.
+- [row-850](bugs/row-850-garbage-shares-the-reserve.md): space that merges will free counts as free.
 - [reads-of-full-nodes](reads-of-full-nodes.md): an uncached lookup in about two reads.
 - [archive](archive.md): batches, segments and tables in an object store, within a budget of requests.
 - [archive-donor](archive-donor.md), [restore-source](restore-source.md): the archive in a recovery, and a recovery with two histories.
@@ -138,7 +138,7 @@ The files that this index omits record bugs. Those named `row-NNN-*` carry the n
 - [promises](promises.md), [promises-of-version-5](promises-of-version-5.md), [promise-check](promise-check.md): a check of the binary that shares no code with it.
 - [mutations](mutations.md), [ci-lanes-and-shared-mutant-binaries](ci-lanes-and-shared-mutant-binaries.md): a table of removed guards, and CI in lanes.
 - [tests-in-simulated-time](tests-in-simulated-time.md): whole servers under `testing/synctest`, and CI without stages.
-- [review-of-changed-tests-of-version-6](review-of-changed-tests-of-version-6.md), [row-7001](row-7001-position-that-only-damage-shows.md): a non-author's verdicts on changed tests, and on one oracle.
+- [review-of-changed-tests-of-version-6](review-of-changed-tests-of-version-6.md), [row-7001](bugs/row-7001-position-that-only-damage-shows.md): a non-author's verdicts on changed tests, and on one oracle.
 - [golden-directories](golden-directories.md): archives of whole clusters from each release.
 
 ## Measurement

@@ -16,4 +16,4 @@ a data block after a scrub had found its sector, or the digest page above it, ba
 | Never cache a file that has had damage | One repaired sector would slow its busy keys until the next merge |
 | Repair the block from the cache | The cache holds decompressed sstable blocks, which are not the stored bytes. A scrub already repairs from the page cache, which has those |
 
-**On real processes** (76fac1a5): an approval deleted 24 keys, each of which had answered `DAMAGED` since the report ([row 2125](row-2125-approval-deletes-cached-keys.md)).
+**On real processes** (76fac1a5): an approval deleted 24 keys, each of which had answered `DAMAGED` since the report ([row 2125](bugs/row-2125-approval-deletes-cached-keys.md)).

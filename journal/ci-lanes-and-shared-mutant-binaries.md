@@ -38,8 +38,8 @@ The last two are checks, so they stay. Only the collector changed, measured with
 Each lane takes a fixed number of cores from a pool, through `taskset`, and waits until that many are free. The same list therefore runs in series on two cores.
 The first whole run took 702 s. It ended with the race detector alone, which had started late and needed 430 s on 8 cores, so the longest lanes now start first.
 
-`go test ./...` starts all packages at once, which [starved real processes](packages-starve-each-other.md) before. The simulations now lower their own priority, on eight cores or more.
-Overload is deliberate in one lane, whose first run found [a bug](deposed-leader-with-a-stalled-disk.md).
+`go test ./...` starts all packages at once, which [starved real processes](bugs/packages-starve-each-other.md) before. The simulations now lower their own priority, on eight cores or more.
+Overload is deliberate in one lane, whose first run found [a bug](bugs/deposed-leader-with-a-stalled-disk.md).
 
 **`testing/synctest` was not applied further.** The tests that wait longest (in `consensus`, `resp`, `router`, `web` and `test/process`) use real sockets or processes, on which a
 bubble's clock does not advance. Only `test/process` was on the critical path, at 149 s, and four of its longest tests now run in parallel.

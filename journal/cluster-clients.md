@@ -32,7 +32,7 @@ of 2^-40. Two runs of twenty crashes then passed.
 
 That `MOVED` at first reordered writes: of two unawaited `SET`s of one key, the first was redirected, the second applied, and the
 resend then overwrote it. Redirecting only reads would leave an application that only writes without any. So the slot's later commands
-were redirected too, until the resend arrived, and no command of a pipeline starts a redirection. That was [not enough](row-380-redirection-reorders-commands.md).
+were redirected too, until the resend arrived, and no command of a pipeline starts a redirection. That was [not enough](bugs/row-380-redirection-reorders-commands.md).
 
 ## A frozen node
 

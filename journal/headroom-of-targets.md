@@ -2,7 +2,7 @@
 
 ## Problem
 
-A target kept half of its data free ([row 68](row-068-rebuild-fills-disks.md)), so disks that were over two thirds full got no third copy. A cluster that is 75% full
+A target kept half of its data free ([row 68](bugs/row-068-rebuild-fills-disks.md)), so disks that were over two thirds full got no third copy. A cluster that is 75% full
 is 83% full after the loss of a tenth of its nodes. `TestClusterThatIs75PercentFullAbsorbsTheLossOfATenthOfItsNodes` failed at the first third copy, with 10, 40 and 400 nodes.
 
 ## What live writes need
@@ -19,7 +19,7 @@ tables, and accepts them again at 15.6%. Tables without garbage reach 3.5% befor
 | **Half of 32 times the largest copy, between a sixth and half of the data** | 85% | Chosen |
 
 Each row also keeps the largest copy free. The 32 is an estimate, and the figures are calculated: the test runs the shipped placement and choice of targets, without disks or writes.
-With writes, such a cluster became read-only, so the thresholds above [have changed](row-750-garbage-reaches-the-reserve.md).
+With writes, such a cluster became read-only, so the thresholds above [have changed](bugs/row-750-garbage-reaches-the-reserve.md).
 
 **Cost.** Above 80% a node's space is low, so its full merges run up to three times as often, and they do not wait for an absent copy. The balancer takes a slot
 group for one copy, so with groups of six partitions it moves nothing to a node that is over 79% full.

@@ -3,8 +3,8 @@
 ## Problem
 
 The approval of a lost block made its keys absent for good, so the primary had to prove that no node, quarantine or store had them. Each patch of that proof
-left another window: four steps for [row 5103](row-5103-proof-undoes-a-deletion.md), then rows [6201](row-6201-two-endpoints-pass-sync.md) and
-[6309](row-6309-approval-ignores-a-quarantined-table.md). No such proof exists: a copy can always appear after the last check, since a proposed entry cannot be withdrawn.
+left another window: four steps for [row 5103](bugs/row-5103-proof-undoes-a-deletion.md), then rows [6201](bugs/row-6201-two-endpoints-pass-sync.md) and
+[6309](bugs/row-6309-approval-ignores-a-quarantined-table.md). No such proof exists: a copy can always appear after the last check, since a proposed entry cannot be withdrawn.
 
 ## Invariant
 
@@ -43,7 +43,7 @@ the end of an inherited approval, the revocation of a waiver, and the simulation
 Without tests and generated code, the first commit deletes 388 lines and adds 1,027, of which about 370 search the archive. `node/approval` has 634 lines instead of 484, `node/deletion` 648 instead of 496, and `node/salvage` 528 instead of 600.
 
 One last attempt stays, because a repair spares the replay. So do `-noarchive` and the leader's refusal under a primary without access: the search
-ends after 14 days. The quorum for a deletion stays for [row 4305](row-4305-unheard-approval-is-undone.md).
+ends after 14 days. The quorum for a deletion stays for [row 4305](bugs/row-4305-unheard-approval-is-undone.md).
 
 **Cost.** A running copy that fails for longer than the last attempt now causes absent keys and a replay, where the approval used to wait. A partition with a deletion lists its archive once a minute for 14 days, and keeps its deletes.
 

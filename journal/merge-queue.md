@@ -43,9 +43,9 @@ Real processes, one run each on an overloaded machine, so no latency is given:
 | `bench/bulk-load.sh 24 1700 100`: peak of the tables over the acknowledged MB | 1,472 / 1,224 | 1,133 / 1,016 |
 | The setup of `DISK_PERCENT=75 bench/merge-cycles.sh 20 36 1 15000`, for 50 s: failed writes | 13% | 16% |
 
-The bulk load that took four times its size was [the fault layer](suspected-bugs-with-other-causes.md).
+The bulk load that took four times its size was [the fault layer](bugs/suspected-bugs-with-other-causes.md).
 
-Those failures are [row 750](row-750-garbage-reaches-the-reserve.md).
+Those failures are [row 750](bugs/row-750-garbage-reaches-the-reserve.md).
 
 **Missed: peak over mean** is 2.3 in `bench/merge-cycles.sh 3 360 2`. Flushes merge partitions of at most 4 MiB themselves, outside the queue, so that run says little about it.
 With partitions of 6 MB, which the queue merges, the first cycle has 1.4 (`6 120 2 25000`), although all start with the same garbage. Leaving partitions above 1 MiB to the queue gave 1.9 in the first cycle of

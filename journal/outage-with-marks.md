@@ -41,7 +41,7 @@ Single runs vary about as much as these gains, so they are indications.
 - **Maintenance waits 3 to 6 s** after a mass recovery, instead of 1.5 to 3: about 1 s to three copies. The spare segments of 250 nodes had been written during the third copies.
 - **An unused node subscribes to routes with its maintenance.** 250 tables of 48,000 routes had filled the cores for a second, while the disk's rate fell to a third. With the
   former delay that only moved the peak, and gained nothing. The longer delay was not timed without it. The cost: a node without a command so far
-  [has no routes](row-135-node-without-routes.md) if the metadata service fails within those 6 s.
+  [has no routes](bugs/row-135-node-without-routes.md) if the metadata service fails within those 6 s.
 - **The status stops counting a node's peers** once it has enough for its mark holders. That walk over all records was a sixth of the members' event loops in the profile. It shows no gain in time.
 - **Direct log writes under the fault layer**, as a deployment has them: 2.81 and 9.3 s against 3.20 and 10.9 s, in one pair on a disturbed host, and 15 s to writable
   on an overloaded one with 200 nodes. That is too little evidence to change the layer under every fault test.

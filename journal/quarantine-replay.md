@@ -22,7 +22,7 @@ After that period, or after a lost block, the replay refuses rather than guesses
 - Writes in flight are applied by default. In one run of the runbook's rehearsal, 21 of 69 acknowledged writes were beyond the committed point on
   both disks. An uncommitted entry of an earlier ballot is never applied, since a seal may have made it void, and its client been told so.
 - Only a stored delete is applied. The first version also deleted each unchanged key that a checkpoint lacks, and so
-  [deleted live keys](replay-deletes-live-keys.md).
+  [deleted live keys](bugs/replay-deletes-live-keys.md).
 
 234,845 keys of a partition that had restarted empty took 11.5 s (one run, shared machine), and the recorded history then checked without a loss.
 

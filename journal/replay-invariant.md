@@ -38,4 +38,4 @@ from the history what the items can show. It fails on the earlier code at its se
 
 ## Limit
 
-A checkpoint does not list the keys of a transaction. Their common prefix bounds them ([row 3303](row-3303-lost-block-splits-a-transaction.md)).
+A checkpoint does not list the keys of a transaction. Their common prefix bounds them ([row 3303](bugs/row-3303-lost-block-splits-a-transaction.md)).

@@ -52,7 +52,7 @@ it, at the cost of one more record for each counter, but a resend would then be 
 - "The key has changed" was taken as proof that a later write had superseded a lost `SET` or `DEL`. A model of 600 random parcels found three counterexamples, all with exit code 0: the change was the resend of an
   earlier lost `SET`; a lost `SREM` of the last member, which a checkpoint stores as a delete, met a later `SADD`; and a resend had restored a field of a hash that lost writes had emptied and created again.
   Such a write is now `undecidable` if the key holds a kept collection, or was last written for an earlier lost transaction. Applying it after a resend (argued) would need proof that no other write preceded the resend.
-- [1020](row-1020-resend-counts-as-a-later-write.md): a checkpoint does not show which overwritten keys a transaction had, so a record under the key of its ID does not identify its resend.
+- [1020](bugs/row-1020-resend-counts-as-a-later-write.md): a checkpoint does not show which overwritten keys a transaction had, so a record under the key of its ID does not identify its resend.
 
 ## The checker
 

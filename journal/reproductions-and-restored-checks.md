@@ -8,7 +8,7 @@ All 179 scripts of the independent tests ran on 76fac1a5, on a busy machine. 167
 | --- | --- |
 | `merge-blocks-restore-move`, `rolled-back-members-never-open` | They show rows 2603 and 2406, which are open |
 | `node-order-prevents-repeated-proof`, `unconfirmed-entry-voids-witness` | They showed row 2601, and pass since its fix |
-| `first-item-hides-donor` | Its set-up is impossible, and [another one](row-2124-donor-damage-defeats-salvage.md) was used |
+| `first-item-hides-donor` | Its set-up is impossible, and [another one](bugs/row-2124-donor-damage-defeats-salvage.md) was used |
 | `full-disk-identity-growth` | Values are now refused at the reserve, so its wait for `read_only` never ends. It passes with repeated `limit --disk-free 0` in its place. Only its author has read that copy |
 | `clock-jump-expires-restored-keys` | A key in dispute is now refused. A copy that counts absent keys, and allows that refusal in the source, passes |
 | `two-leaders-after-growth` | Members now join by `meta add`. A copy that uses it passes |
@@ -16,7 +16,7 @@ All 179 scripts of the independent tests ran on 76fac1a5, on a busy machine. 167
 | `clean-stop-hides-short-log` | With marks, the last frame has several records. A copy with `mark_holders=0` passes |
 
 A non-author found the last four copies as strict as the originals. Since the fix of row 4305, `proof-ignores-forced-rebuild` fails in its set-up, because one rack's approval is refused;
-`TestForcedRebuildOfOneRackTakesNoWriteThatAProofWouldOmit` has the adapted case. `--set mark_holders=0` [had no effect](row-5512-set-drops-mark-holders.md) in scripts that passed another setting after it.
+`TestForcedRebuildOfOneRackTakesNoWriteThatAProofWouldOmit` has the adapted case. `--set mark_holders=0` [had no effect](bugs/row-5512-set-drops-mark-holders.md) in scripts that passed another setting after it.
 
 ## Restored checks
 

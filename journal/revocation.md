@@ -33,7 +33,7 @@ Authorities that earlier versions created have a path length of 0, which rules t
 
 Wrong guess: retiring an authority first closed every connection that it had authenticated, spread over 5 s. On 24 nodes with 5,000
 operations a second no client saw an error, but the one history that was read showed both backups dropped, 1.4 s apart, for 40 and 160 ms. With 48,000
-partitions some of those would overlap, and refuse writes. Connections between processes then outlasted a retirement, until [row 2503](row-2503-retired-authority-keeps-connections.md). A revocation closes
+partitions some of those would overlap, and refuse writes. Connections between processes then outlasted a retirement, until [row 2503](bugs/row-2503-retired-authority-keeps-connections.md). A revocation closes
 them, because it concerns one process, which is an ordinary fault.
 
 `TestAuthorityRotatesUnderLoad` runs six clients, one of which reconnects for every command with only the old `ca.crt`. In ten runs

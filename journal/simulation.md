@@ -120,13 +120,13 @@ and the metadata was rolled back once, at the end of one test. Four families now
 | Rollback | The loss of the last few entries that a node has seen | `history_leadership_ends_with_its_last_command` | 8 of 300 |
 | | Up to four rebuilds amid faults, with gone nodes that return | `rebuild_skips_unheard_terms` | 14 of 300 |
 
-The rollback schedules found [a stale read](restored-leader-renews-early.md), [two reports that missed lost writes](report-misses-reused-decrees.md),
-[two needless approvals](rebuild-sees-a-false-branch.md) and [three failed rebuilds](meta-rebuild-across-an-election.md).
+The rollback schedules found [a stale read](bugs/restored-leader-renews-early.md), [two reports that missed lost writes](bugs/report-misses-reused-decrees.md),
+[two needless approvals](bugs/rebuild-sees-a-false-branch.md) and [three failed rebuilds](bugs/meta-rebuild-across-an-election.md).
 
 Rollbacks of entries that no node has stored were tried too, and removed, because nothing can detect them. They are outside the fault model, and lost no write.
 Three left a partition dead; in one of them a node had lost its registration, and so its generation.
 
 With 60 seeds instead of 4, 13 scripts failed on 771fefd. Ten assumed something that a seed can break, such as no mark holder at their start, and were corrected. Two concern
-full disks. `TestIncident77SlowNodeLosesItsRolesUntilItIsWell` [measured the simulation's own latency spikes](slow-node-test-measures-spikes.md).
+full disks. `TestIncident77SlowNodeLosesItsRolesUntilItIsWell` [measured the simulation's own latency spikes](bugs/slow-node-test-measures-spikes.md).
 
-The compaction schedules found [an approval that deleted readable keys](filter-intact-on-some-copies.md).
+The compaction schedules found [an approval that deleted readable keys](bugs/filter-intact-on-some-copies.md).

@@ -46,7 +46,7 @@ Any node serves any key, so nothing makes a library ask again. Each behaviour be
 
 Wrong guesses:
 
-- A close is not harmless to redis-py: it [lost acknowledged writes](disconnection-repeats-pipeline.md), and only an isolated node still uses it.
+- A close is not harmless to redis-py: it [lost acknowledged writes](bugs/disconnection-repeats-pipeline.md), and only an isolated node still uses it.
 - go-redis subscribes to `SMIGRATED` by default, but acts on it only if `MaintNotificationsConfig` is set. It took 25 to 56 s to follow a move, and takes under 6 s with `READONLY`.
 - A node found its own isolation, and a peer's crash, through the commands that it forwarded. It now forwards none. A cut-off node kept redis-py for good, so it probes eight others
   once its own commands fail. redis-py spent its retries before the routes changed in about half of the crashes, so its repeated request for the slots waits 0.2 s: no error in 12 crashes.

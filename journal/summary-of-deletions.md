@@ -6,7 +6,7 @@ then approved answered `DAMAGED` for the intact keys in those ranges, and its re
 | Option | Result |
 | --- | --- |
 | A higher bound | Two keys of 4 KiB for each of 65,536 blocks are 512 MiB |
-| Keep the block numbers without their keys (906d599) | Removed. It helped only a copy with the table, and repeated [a failed attempt](row-154-summary-of-deletions.md): the index gives a block's whole range, even if the primary has narrowed it |
+| Keep the block numbers without their keys (906d599) | Removed. It helped only a copy with the table, and repeated [a failed attempt](bugs/row-154-summary-of-deletions.md): the index gives a block's whole range, even if the primary has narrowed it |
 | Keep the deletions outside the record, and fetch them one by one | Chosen. Exact with or without the table |
 
 **Cost.** The metadata never drops such a deletion, because any former disk may need it. Each takes up to 384 KiB, and needs an approval. A server fetches one at each tick,

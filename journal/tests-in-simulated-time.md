@@ -1,7 +1,7 @@
 # Tests with sockets run in simulated time, and CI has no stages
 
 **Problem.** CI refused five of eight submissions, mostly because tests bounded liveness by the wall clock on a host that withholds CPU time
-([6100](row-6100-tests-fail-on-a-starved-machine.md), [6500](row-6500-host-contention-fails-the-race-lane.md), [5513](row-5513-overload-lane-starves-its-load-generator.md)).
+([6100](bugs/row-6100-tests-fail-on-a-starved-machine.md), [6500](bugs/row-6500-host-contention-fails-the-race-lane.md), [5513](bugs/row-5513-overload-lane-starves-its-load-generator.md)).
 Each patch made the tests weaker or CI longer: timeouts of minutes, retries after a stall, and four stages that took 27 minutes.
 
 **Invariant.** A time limit is asserted only on a clock that stands still while the machine is slow.
@@ -38,7 +38,7 @@ They are now always on tmpfs. The in-process servers stay on the real disk, whos
 
 **The missing proof was a bug of the product, row 7044, which is open.** The test failed in 3 of 24 runs on a real disk. A node stores its ID two syncs after its registration,
 and the test killed the last one within that time. After the forced rebuild, that node registered first, with the ID of its index in the cluster file, so the node that had that ID in the
-log could not [get it back](row-2601-order-of-unheard-nodes.md). With a slow disk and that order of starts, it shows in 15 of 15 runs. Delaying such a registration only narrows the window, and
+log could not [get it back](bugs/row-2601-order-of-unheard-nodes.md). With a slow disk and that order of starts, it shows in 15 of 15 runs. Delaying such a registration only narrows the window, and
 storing the ID earlier only moves it. A fix must exchange an ID that has a run but no copy, or map the IDs in the repetition.
 
 ## Lanes

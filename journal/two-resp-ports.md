@@ -3,7 +3,7 @@
 **Problem.** One port served standalone and cluster clients. They need opposite answers to a key of another node's slot, to `SCAN` and to `WATCH`, and several libraries send
 the same bytes in both modes. So a node guessed, from the handshake and from 40 bits of evidence in the keys ([slots-lead-to-primaries](slots-lead-to-primaries.md)).
 Each patch of that guess bred another row: a standalone ioredis got `MOVED` (241), redis-py never learned of a move (270), ioredis lost nodes (382, 730),
-a scan returned each key once for each node ([3604](row-3604-cluster-scan-repeats-keys.md)), and a `WATCH` was bypassed ([5501](row-5501-exec-bypasses-watch.md)).
+a scan returned each key once for each node ([3604](bugs/row-3604-cluster-scan-repeats-keys.md)), and a `WATCH` was bypassed ([5501](bugs/row-5501-exec-bypasses-watch.md)).
 
 **Invariant.** The port alone decides whether a command is redirected, and which keys a scan covers. Forwarding is always correct, so the cluster port forwards wherever a redirection could fail.
 
@@ -22,7 +22,7 @@ The cost is one change of the definition for each node that gains a port. A boot
 
 ## When `MOVED` is safe
 
-The first use of `MOVED` [reordered pipelines](moved-reorders-pipeline.md), so the cluster specification alone is not enough.
+The first use of `MOVED` [reordered pipelines](bugs/moved-reorders-pipeline.md), so the cluster specification alone is not enough.
 
 | Hazard | Rule |
 | --- | --- |
@@ -76,5 +76,5 @@ The guess had 266 lines, and its replacement has about 330: the rules for `MOVED
 
 - Without the ports, a cluster client's `SCAN` still repeats each key for each node, and no library is told of a move.
 - An unnamed ioredis without a password and a ready check passes for `valkey-cli` if its first command is `call("WATCH")`, in upper case.
-- [3013](row-3013-refused-watch-fails-next-transaction.md) does not depend on the port. It is about whether a client has read a refusal.
-- The names of libraries still select the [form of an error](row-102-go-redis-pipeline-resend.md), and withhold pushes from redis-py.
+- [3013](bugs/row-3013-refused-watch-fails-next-transaction.md) does not depend on the port. It is about whether a client has read a refusal.
+- The names of libraries still select the [form of an error](bugs/row-102-go-redis-pipeline-resend.md), and withhold pushes from redis-py.

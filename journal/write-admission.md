@@ -1,6 +1,6 @@
 # Write admission (rows 441 and 442)
 
-**Problem.** The [backlog limit](row-440-timed-out-writes-starve-later-ones.md) had been [patched twice](backlog-limit-without-timeouts.md), and still had three bugs.
+**Problem.** The [backlog limit](bugs/row-440-timed-out-writes-starve-later-ones.md) had been [patched twice](bugs/backlog-limit-without-timeouts.md), and still had three bugs.
 It counted writes, so 32 large ones starved a partition (row 441). One client's timeouts started it for all (row 442). And once an overload no longer dropped the mark holders,
 0 of 3,200 simulated writes succeeded: a mark waits behind its holder's whole backlog, so commits come in bursts, which a decaying count cannot measure.
 
@@ -75,7 +75,7 @@ over 30 seeds, instead of 18 to 50. That test is close to an edge: two more byte
 acknowledged 1 to 11 writes/s in the first 10 s, with 5 to 12 s in a row without a success, and 28 to 45 in the next 8 s. Two of three runs of 70 s had later gaps of 4 to 7 s. Over links of 1 MB/s,
 one run had almost no success from the 5th to the 18th second.
 
-## Endless reopening on a slow link (row 1030, [since fixed](row-1030-reopening-on-a-slow-link.md))
+## Endless reopening on a slow link (row 1030, [since fixed](bugs/row-1030-reopening-on-a-slow-link.md))
 
 **Found by** examining why `TestLargeWritesDoNotStarveLaterOnesOnSlowLinks` is close to an edge. With eight batches instead of six, 16 of 60 simulated runs reopened the partition,
 and most of those acknowledged nothing afterwards. The weakness is the product's:
@@ -92,4 +92,4 @@ The onset of row 441 does not show in every run of real processes, so `TestOnset
 **The test of slow disks** required 20 writes/s from the 10th to the 30th second, although the gaps of row 441 recur. One run on overloaded cores had 9, with two gaps of about 7 s.
 One of them was a single sync of 6.7 s, which fits the creation of a segment of 8 MiB. Smaller segments were not tried, because the spares are also the reserve of a full disk.
 A version with 70 s of overload that took its best 20 s (3cb42c58) was weaker, and was withdrawn. Twelve runs of it had 34 to 51 writes/s in every window, and two runs without `LogLimit` had 0.
-It then excused gaps of up to 15 s in all. Since [their cause was removed](row-2003-commit-waits-for-spares.md), it has its original check again.
+It then excused gaps of up to 15 s in all. Since [their cause was removed](bugs/row-2003-commit-waits-for-spares.md), it has its original check again.

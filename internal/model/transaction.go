@@ -11,7 +11,7 @@ const (
 	// MaxTransactionEntrySize bounds the entry, which has the Transaction, its operations and its replies. One log frame holds it.
 	MaxTransactionEntrySize = 3*MaxValueSize + 3*MaxValueSize/4
 	// MaxTransactionReadSize and MaxTransactionReadCount bound the records that the commands read. The count keeps a run on the
-	// event loop shorter than a lease (journal/row-3001-transaction-stalls-nodes.md).
+	// event loop shorter than a lease (journal/bugs/row-3001-transaction-stalls-nodes.md).
 	MaxTransactionReadSize  = 16 << 20
 	MaxTransactionReadCount = 1 << 17
 	MaxIdempotencyIDSize    = 256

@@ -9,7 +9,7 @@ import (
 )
 
 // A node reports its primaries' commits to the metadata leader, and has the members log them. No write waits for that.
-// Within the node's rate of reports, each is sent ahead of the receipts that it covers (journal/row-092-earlier-logs.md).
+// Within the node's rate of reports, each is sent ahead of the receipts that it covers (journal/bugs/row-092-earlier-logs.md).
 
 const (
 	// The mean interval of a node's reports is at least minCommitReportInterval, and that of all nodes together at least

@@ -14,7 +14,7 @@ import (
 //
 // Invariant: a node is full if the space that would be free after its merges is below the reserve. What those merges will free
 // may occupy at most half of the reserve, so the other half is really free while the node accepts values, unless a step of a merge holds it. Merges are paced to keep
-// the garbage within that bound (journal/row-850-garbage-shares-the-reserve.md).
+// the garbage within that bound (journal/bugs/row-850-garbage-shares-the-reserve.md).
 
 const (
 	// Garbage and the output of running merges may use 1/maxUsedReserveDivisor of the merges' reserve before the node counts as full.

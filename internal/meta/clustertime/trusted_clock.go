@@ -12,7 +12,7 @@ import (
 // later one. If both are behind a time that was stored before the origin, neither bounds the true time, and a time to live is refused.
 //
 // The trusted time moves only by drift, to that of a witness that outranks or corrects it, or to a new origin. No duration and no size
-// of a jump shows which time is right, so neither ends a dispute. journal/row-2133-clock-invariant.md has the proofs.
+// of a jump shows which time is right, so neither ends a dispute. journal/bugs/row-2133-clock-invariant.md has the proofs.
 
 // maxFollowedStep is the largest distance from the trusted clock that is no jump. It exceeds Tolerance plus maxReadingDelay.
 const maxFollowedStep = model.MaxFollowedStep

@@ -7,7 +7,7 @@ import (
 
 // A watch belongs to its connection, and a node cannot tell a transaction that has left its watch behind from an unconditional one.
 // So on a port that cluster clients use, WATCH is accepted only from a library that keeps the connection until EXEC
-// (journal/row-5501-exec-bypasses-watch.md).
+// (journal/bugs/row-5501-exec-bypasses-watch.md).
 
 // standaloneSuffix ends the name of a connection whose application states that it belongs to no cluster client.
 const standaloneSuffix = "standalone"

@@ -50,7 +50,7 @@ func (s *subscription) checkLeader(now time.Time) time.Duration {
 }
 
 // getLeaderSilence returns how long the members have shown no sign of a leader. A process that does not run can receive none,
-// so that time does not count (journal/row-6101-paused-client-reports-no-leader.md).
+// so that time does not count (journal/bugs/row-6101-paused-client-reports-no-leader.md).
 func (s *subscription) getLeaderSilence(now time.Time) time.Duration {
 	return max(0, min(now.Sub(s.leaderSeenAt), s.watchedAt.Add(maxWatchGap).Sub(s.leaderSeenAt)))
 }
